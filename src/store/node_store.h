@@ -121,9 +121,9 @@ class NodeStore final : public Store {
   [[nodiscard]] Replica& replica_of(ShardId shard) const;
   Tenure& stir_tenure(ShardId shard, Due due);
   /// Whom a blob is offered to, and how many of them must store it.
-  [[nodiscard]] std::pair<Nodes, std::size_t> blob_peers_of(ShardId shard) const;
+  [[nodiscard]] Nodes blob_peers_of(ShardId shard) const;
   [[nodiscard]] Position progress_of(ShardId shard, NodeId peer) const;
-  [[nodiscard]] bool can_commit_alone(ShardId shard, std::span<const NodeId> peers) const;
+  [[nodiscard]] bool is_blob_quorum(ShardId shard, std::span<const NodeId> nodes) const;
   void wake_blobs();
   [[nodiscard]] Duration site_time() const { return mesh_.clock().at(loop_.now()); }
   void turn();

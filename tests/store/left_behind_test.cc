@@ -69,6 +69,38 @@ TEST_F(LeftBehind, IsNoStandInForAnotherMemberThatTurnsSlow) {
   EXPECT_LT(longest, 1s);
 }
 
+/// Node 3 is a member of both shards, and only shard 0 has node 2.
+class BehindForAnotherShard : public Scenario {
+ protected:
+  BehindForAnotherShard()
+      : Scenario({.nodes = 5,
+                  .shards = 2,
+                  .log_file_bytes = 256 << 10,
+                  .placement = {config_of(0, {0, 1, 2, 3}), config_of(1, {1, 0, 4, 3})}}) {}
+
+  static ShardConfig config_of(std::uint64_t number, const std::vector<std::uint64_t>& members) {
+    ShardConfig config;
+    config.set_shard(number);
+    config.set_shard_count(2);
+    config.set_version(1);
+    config.mutable_members()->Assign(members.begin(), members.end());
+    return config;
+  }
+};
+
+TEST_F(BehindForAnotherShard, IsPressedForABlobThatItTurnsOutToBeNeededFor) {
+  site.machine(3).set_disk_speed(1 * mib);
+  const PutHints overdue{.urgency = Urgency::background, .due = site.world.clock.now() - 5s};
+  for (std::uint64_t blob = 1; blob <= 100; ++blob)
+    site.node(1).append_blob(ShardId{1}, {blob, 128 << 10}, overdue);
+  cut_power({2});
+  site.run_for(1s);
+
+  site.node(0).append_blob(shard, {1000, 128 << 10}, overdue);
+
+  EXPECT_TRUE(all_commits(5s));
+}
+
 /// The parameter is the one quick member that keeps its disk.
 class LeftBehindAndWiped : public LeftBehind, public ::testing::WithParamInterface<std::size_t> {};
 

@@ -235,6 +235,32 @@ TEST_F(SparesAndLaggard, AreNotCalledWhileNoMemberIsMissing) {
   EXPECT_FALSE(site.run_until([&] { return status(0).needs_spares(); }, 20s));
 }
 
+// The slow member has all that the log names, so no commit waits for it.
+TEST_F(Spares, StandInForAMemberThatOnlyCheckpointsWaitFor) {
+  std::uint64_t blobs_made = 0;
+  const auto put = [&](std::uint64_t bytes) {
+    owner().append_blob(shard, {++blobs_made, bytes},
+                        {.urgency = Urgency::background, .due = site.world.clock.now()});
+  };
+  for (int blob = 0; blob < 100; ++blob) put(1 << 20);
+  ASSERT_TRUE(all_commits(10s));
+  cut_power({2});
+  site.machine(3).set_disk_speed(1 << 20);
+  const std::size_t before = committed() - blobs_made;
+
+  std::optional<Duration> called_at;
+  for (Duration passed{}; passed < 30s; passed += 50ms) {
+    put(128 << 10);
+    site.run_for(50ms);
+    if (!called_at && status(0).needs_spares()) called_at = passed;
+    if (called_at && passed > *called_at + 1500ms) {
+      ASSERT_GE(committed() + 20, before + blobs_made) << passed / 1ms << " ms";
+    }
+  }
+
+  EXPECT_LT(called_at.value_or(30s), 8s);
+}
+
 TEST_F(Spares, WhatTheyHelpedToCommitOutlivesTheDisksOfBothMembers) {
   cut_power({2, 3});
   ASSERT_TRUE(goes_on_within(1s));

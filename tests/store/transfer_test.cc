@@ -71,5 +71,21 @@ TEST_F(BlobSenders, LetAnUrgentBlobGoFirst) {
   EXPECT_EQ(sent_before, 0);
 }
 
+TEST_F(BlobSenders, LetUrgentBlobsPassTheOthersOnTheirLinkThatHaveNotBegun) {
+  for (const std::uint64_t number : {1, 2})
+    senders[0].add({{{1, number}, bytes}, Urgency::background});
+  links[0].on_sent = [&, is_first = true]() mutable {
+    if (!std::exchange(is_first, false)) return;
+    loop.post([&] {
+      for (const std::uint64_t number : {3, 4}) senders[0].add({{{1, number}, bytes}});
+    });
+  };
+  world.clock.run_for(1s);
+
+  std::vector<std::uint64_t> order;
+  for (const Transfer& transfer : links[0].arrived) order.push_back(transfer.blob.id.low);
+  EXPECT_EQ(order, (std::vector<std::uint64_t>{1, 3, 4, 2}));
+}
+
 }  // namespace
 }  // namespace perdure::store

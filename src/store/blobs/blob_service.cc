@@ -15,7 +15,7 @@ BlobService::BlobService(io::Loop& loop, io::Network& network, io::Port& port,
                          replicator_.on_missing_here(id);
                          events_.wake();
                        },
-                   .on_read_missed = [this](BlobId id) { fetcher_.hurry(id); },
+                   .on_sought = [this](BlobId id) { fetcher_.hurry(id); },
                    .wake = events_.wake}),
       fetch_server_(port, blob_store_),
       fetcher_(network, options, mesh, blob_store_),
@@ -49,6 +49,7 @@ void BlobService::on_notice(NodeId peer, const wire::BlobNotice& notice) {
   if (!id) return;
   if (notice.kind() == wire::BlobNotice::OFFER) offers_.on_offer(peer, *id);
   if (notice.kind() == wire::BlobNotice::WITHDRAW) offers_.on_withdrawal(peer, *id);
+  if (notice.kind() == wire::BlobNotice::PRESS) blob_store_.press(*id);
   if (notice.kind() == wire::BlobNotice::STORED) replicator_.on_stored_there(peer, *id);
 }
 

@@ -40,7 +40,7 @@ class BlobStore {
     /// The blob is retained and is not here: it is new, or it could not be written, or it rotted.
     std::function<void(BlobId)> on_missing;
     /// Such a blob now `has_reader`.
-    std::function<void(BlobId)> on_read_missed;
+    std::function<void(BlobId)> on_sought;
     /// For its scheduler.
     std::function<void()> wake;
   };
@@ -83,6 +83,8 @@ class BlobStore {
   void await(std::span<const BlobId> ids);
   /// The same for one that only a checkpoint waits for, which may not draw on the disk's reserve.
   void hurry(BlobId id);
+  /// Another node's checkpoint waits for it, if it is on its way here: Need::pressed.
+  void press(BlobId id);
   /// Calls `done` once the blobs that are released by now have left no trace.
   void erase(Task done);
   /// They linger no longer.
@@ -108,8 +110,11 @@ class BlobStore {
   [[nodiscard]] bool retains(BlobId id) const;
   [[nodiscard]] bool misses(BlobId id) const;
   [[nodiscard]] bool is_writing(BlobId id) const;
-  /// Of a blob that it misses: a read has failed for want of it, so it goes before the others.
-  [[nodiscard]] bool has_reader(BlobId id) const { return items_.at(id).has_reader; }
+  /// Of a blob that it misses: a read has failed for want of it, or it is pressed. So it goes
+  /// before the others.
+  [[nodiscard]] bool has_reader(BlobId id) const {
+    return items_.at(id).has_reader || items_.at(id).is_pressed;
+  }
   [[nodiscard]] std::vector<NodeId> sources(BlobId id) const;
 
   /// Passes them in order, without bytes where there is no good copy.
@@ -139,6 +144,7 @@ class BlobStore {
     State state = State::absent;
     bool is_awaited = false;
     bool has_reader = false;
+    bool is_pressed = false;
     /// It was here at the start, or has been retained for long. So it is likely to be named again.
     bool is_lasting = false;
     bool was_stray = false;

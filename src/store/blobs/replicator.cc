@@ -24,6 +24,8 @@ constexpr Ticks behind_ticks = ticks(3s);
 
 /// For so long after a peer has kept a put from its quorum, it counts as slow.
 constexpr Ticks slow_ticks = ticks(10s);
+/// A small put is held up once it has waited for that so long, and is looked at twice as often.
+constexpr Ticks held_up_ticks = ticks(1s);
 /// A small put that takes so long is logged, and then none for a while.
 constexpr Ticks told_ticks = ticks(2s);
 constexpr Ticks silence_ticks = ticks(5s);
@@ -46,19 +48,25 @@ Replicator::Replicator(const io::Loop& loop, NodeId self, Mesh& mesh, BlobStore&
       logs_(std::move(logs)),
       wake_(std::move(wake)) {}
 
-Hold Replicator::put(ShardId shard, std::vector<NodeId> peers, std::size_t peers_needed,
-                     const Blob& blob, const PutHints& hints, Task done) {
+Hold Replicator::put(ShardId shard, std::vector<NodeId> peers, const Blob& blob,
+                     const PutHints& hints, Task done) {
   const BlobId id = blob.id;
   blob_store_.retain(id, {});
   blob_store_.store(blob, need_of(hints.urgency, /*is_own=*/true));
   if (!blob_store_.has(id)) unwritten_.insert(id);
-  Spread& spread = spreads_[id];
+  const std::uint64_t number = ++puts_made_;
+  const Put& put = spreads_[id].puts[number] = {.shard = shard,
+                                                .peers = std::move(peers),
+                                                .urgency = hints.urgency,
+                                                .due = hints.due,
+                                                .bytes = blob.bytes,
+                                                .done = std::move(done),
+                                                .began = now_};
   const bool is_small_checkpoint = hints.urgency == Urgency::background && hints.due;
-  const std::vector<NodeId> pressed = is_small_checkpoint && !hints.may_exist
-                                          ? slow_but_needed(shard, peers, peers_needed)
-                                          : std::vector<NodeId>{};
+  const std::vector<NodeId> pressed =
+      is_small_checkpoint && !hints.may_exist ? slow_but_needed(put) : std::vector<NodeId>{};
   send({.blob = blob, .urgency = hints.urgency, .is_pressed = true}, pressed);
-  std::vector<NodeId> rest = peers;
+  std::vector<NodeId> rest = put.peers;
   std::erase_if(rest, [&](NodeId peer) { return std::ranges::count(pressed, peer) > 0; });
   if (hints.origins.empty() || rest.empty()) {
     send({{id, hints.may_exist ? nullptr : blob.bytes}, hints.urgency}, rest);
@@ -66,10 +74,6 @@ Hold Replicator::put(ShardId shard, std::vector<NodeId> peers, std::size_t peers
     send({{id}, hints.urgency, make_recipe(hints.origins, *blob.bytes)}, rest);
   }
   pushed_.emplace_back(now_, id);
-  const std::uint64_t number = ++puts_made_;
-  spread.puts[number] = {shard,     std::move(peers), peers_needed,   hints.urgency,
-                         hints.due, blob.bytes,       std::move(done)};
-  spread.puts[number].began = now_;
   changed_.push_back(id);
   wake_();
   return Hold(lifetime_.guard([this, id, number] { release(id, number); }));
@@ -82,19 +86,26 @@ bool Replicator::is_slow(NodeId peer) const {
 
 // Most of what a slow peer is sent has its quorum without it, so it can serve the rest in time. If
 // all are slow, nothing is gained by putting all first.
-std::vector<NodeId> Replicator::slow_but_needed(ShardId shard, std::span<const NodeId> peers,
-                                                std::size_t peers_needed) const {
-  std::vector<NodeId> slow;
-  std::size_t quick = is_slow(self_) ? 0 : 1;
-  for (const NodeId peer : peers) {
-    if (!mesh_.connected(peer)) continue;
-    is_slow(peer) ? slow.push_back(peer) : void(++quick);
-  }
-  if (quick != peers_needed) return {};
-  Position furthest;
-  for (const NodeId peer : slow) furthest = std::max(furthest, logs_.progress_of(shard, peer));
-  std::erase_if(slow, [&](NodeId peer) { return logs_.progress_of(shard, peer) < furthest; });
+std::vector<NodeId> Replicator::slow_but_needed(const Put& put) const {
+  std::vector<NodeId> slow = replicas_of(put);
+  std::erase_if(slow, [&](NodeId node) { return !is_in_touch(node) || !is_slow(node); });
+  if (slow.empty()) return {};
+  std::vector<NodeId> quick = stand_ins(put, slow);
+  if (logs_.is_quorum(put.shard, quick)) return {};
+  quick.emplace_back();
+  std::erase_if(slow, [&](NodeId node) {
+    quick.back() = node;
+    return node == self_ || !logs_.is_quorum(put.shard, quick);
+  });
+  const Position furthest = furthest_of(put, slow);
+  std::erase_if(slow, [&](NodeId peer) { return logs_.progress_of(put.shard, peer) < furthest; });
   return slow;
+}
+
+Position Replicator::furthest_of(const Put& put, std::span<const NodeId> nodes) const {
+  Position furthest;
+  for (const NodeId node : nodes) furthest = std::max(furthest, logs_.progress_of(put.shard, node));
+  return furthest;
 }
 
 void Replicator::tell_if_slow(BlobId id, const Put& put) {
@@ -115,13 +126,26 @@ void Replicator::tell_if_slow(BlobId id, const Put& put) {
   spdlog::info("shard {}: a slow blob took {}", put.shard.value(), text);
 }
 
-void Replicator::note_who_holds_up(BlobId id) {
-  for (const auto& [number, put] : spreads_.at(id).puts) {
-    if (!put.done || put.urgency != Urgency::background) continue;
-    const std::vector<NodeId> lacking = replicas_lacking(id, put);
-    if (has_quorum(put, lacking) && !would_stall_log(put, lacking)) continue;
-    for (const NodeId peer : lacking) held_up_at_[peer] = now_;
+void Replicator::review_waits() {
+  for (const auto& [id, spread] : spreads_) {
+    for (const auto& [number, put] : spread.puts) {
+      if (!put.done || put.urgency != Urgency::background || now_ - put.began < held_up_ticks)
+        continue;
+      const std::vector<NodeId> lacking = replicas_lacking(id, put);
+      if (would_stall_log(put, lacking)) on_held_up(id, put, lacking);
+    }
   }
+}
+
+// It may have been sent before the peer was known to be needed, or be among what that has to fetch.
+void Replicator::on_held_up(BlobId id, const Put& put, std::span<const NodeId> lacking) {
+  for (const NodeId node : lacking) held_up_at_[node] = now_;
+  if (now_ - put.began >= laggard_ticks) logs_.on_held_up(put.shard, stand_ins(put, lacking));
+  if (!put.due) return;
+  for (const NodeId peer : slow_but_needed(put)) {
+    if (std::ranges::count(lacking, peer) > 0) mesh_.send(peer, wire::BlobNotice::PRESS, id);
+  }
+  wake_();
 }
 
 void Replicator::send(const Transfer& transfer, const std::vector<NodeId>& peers) {
@@ -134,7 +158,10 @@ void Replicator::send(const Transfer& transfer, const std::vector<NodeId>& peers
     const bool has_backlog = transfer.urgency != Urgency::urgent && !transfer.is_pressed &&
                              laggards_.contains({peer, transfer.urgency}) &&
                              !pusher_.is_idle(peer, transfer.urgency);
-    if (!can_push || has_backlog || !pusher_.push(peer, transfer)) offer(id, peer, target);
+    if (can_push && !has_backlog && pusher_.push(peer, transfer)) continue;
+    offer(id, peer, target);
+    if (transfer.is_pressed || (can_push && transfer.urgency == Urgency::urgent))
+      mesh_.send(peer, wire::BlobNotice::PRESS, id);
   }
 }
 
@@ -151,14 +178,12 @@ void Replicator::withdraw(BlobId id, const std::vector<NodeId>& peers) {
   }
 }
 
-void Replicator::redirect(ShardId shard, const std::vector<NodeId>& peers,
-                          std::size_t peers_needed) {
+void Replicator::redirect(ShardId shard, const std::vector<NodeId>& peers) {
   for (auto& [id, spread] : spreads_) {
     for (auto& [number, put] : spread.puts) {
       if (put.shard != shard) continue;
       send({{id}}, peers);
       withdraw(id, std::exchange(put.peers, peers));
-      put.peers_needed = peers_needed;
       changed_.push_back(id);
     }
   }
@@ -267,15 +292,10 @@ std::vector<NodeId> Replicator::replicas_lacking(BlobId id, const Put& put) cons
 
 bool Replicator::is_in_touch(NodeId node) const { return node == self_ || mesh_.connected(node); }
 
-bool Replicator::is_quorum(const Put& put, std::span<const NodeId> nodes) const {
-  return std::ranges::count(nodes, self_) > 0 ? nodes.size() > put.peers_needed
-                                              : logs_.can_commit_alone(put.shard, nodes);
-}
-
 bool Replicator::has_quorum(const Put& put, std::span<const NodeId> lacking) const {
   std::vector<NodeId> nodes = replicas_of(put);
   std::erase_if(nodes, [&](NodeId node) { return std::ranges::count(lacking, node) > 0; });
-  return is_quorum(put, nodes);
+  return logs_.is_quorum(put.shard, nodes);
 }
 
 // It has not been left to the peers, so it cannot do without this disk. Most of what other nodes
@@ -302,16 +322,18 @@ bool Replicator::is_behind(NodeId peer) const {
 }
 
 // A replica's log may be stuck at an earlier blob, so that its having this one helps no commit.
-bool Replicator::would_stall_log(const Put& put, std::span<const NodeId> lacking) const {
-  Position furthest;
-  for (const NodeId node : lacking)
-    furthest = std::max(furthest, logs_.progress_of(put.shard, node));
-  std::vector<NodeId> stand_ins = replicas_of(put);
-  std::erase_if(stand_ins, [&](NodeId node) {
+std::vector<NodeId> Replicator::stand_ins(const Put& put, std::span<const NodeId> lacking) const {
+  const Position furthest = furthest_of(put, lacking);
+  std::vector<NodeId> nodes = replicas_of(put);
+  std::erase_if(nodes, [&](NodeId node) {
     return std::ranges::count(lacking, node) > 0 || !is_in_touch(node) ||
            logs_.progress_of(put.shard, node) < furthest;
   });
-  return !is_quorum(put, stand_ins);
+  return nodes;
+}
+
+bool Replicator::would_stall_log(const Put& put, std::span<const NodeId> lacking) const {
+  return !logs_.is_quorum(put.shard, stand_ins(put, lacking));
 }
 
 void Replicator::review_at(Ticks deadline, BlobId id, Put& put) {
@@ -323,9 +345,8 @@ bool Replicator::is_due(BlobId id, Put& put) {
   if (!has_quorum(put, lacking)) return false;
   std::erase_if(lacking, [&](NodeId node) { return !is_in_touch(node); });
   const bool is_owed = !blob_store_.has(id);
-  const bool minds_log = is_owed || (put.urgency != Urgency::urgent && !lacking.empty());
   if ((is_owed && !blob_store_.may_owe({id, put.bytes})) ||
-      (minds_log && would_stall_log(put, lacking))) {
+      (!lacking.empty() && would_stall_log(put, lacking))) {
     review_at(now_ + heartbeat_ticks, id, put);
     return false;
   }
@@ -376,7 +397,6 @@ void Replicator::offer_old_pushes() {
     const auto spread = spreads_.find(pushed_.front().second);
     if (spread == spreads_.end()) continue;
     spread->second.is_held_long = true;
-    note_who_holds_up(spread->first);
     for (auto& [peer, target] : spread->second.targets) {
       if (target.stored) offer(spread->first, peer, target);
     }
@@ -399,6 +419,7 @@ void Replicator::tick() {
     wake_();
   }
   offer_old_pushes();
+  if (now_ % (held_up_ticks / 2) == 0) review_waits();
   if (!blob_store_.has_room(Need::urgent)) return;
   for (const BlobId id : unwritten_) {
     if (blob_store_.is_writing(id)) hurry_if_overdue(id);

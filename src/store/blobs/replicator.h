@@ -22,25 +22,26 @@ class Replicator {
   struct Logs {
     /// As Tenure::progress_of.
     std::function<Position(ShardId, NodeId)> progress_of;
-    /// Whether those peers could commit a record whose blobs this node still owes its disk.
-    std::function<bool(ShardId, std::span<const NodeId>)> can_commit_alone;
+    /// Whether those nodes could commit a record, if only they had its blobs.
+    std::function<bool(ShardId, std::span<const NodeId>)> is_quorum;
+    /// A small checkpoint has waited for `laggard_ticks`, and only those could take its record.
+    std::function<void(ShardId, std::span<const NodeId>)> on_held_up;
   };
 
   /// `wake` asks for a `step` soon.
   Replicator(const io::Loop& loop, NodeId self, Mesh& mesh, BlobStore& blob_store, Pusher& pusher,
              Logs logs, std::function<void()> wake);
 
-  /// Calls `done` once the blob is stored here and on `peers_needed` of `peers`, or on peers that
-  /// can commit alone. It waits for the rest too, since a record that reached one of them before
-  /// its blob would hold up that log: briefly if it is urgent, and otherwise unless one has all but
-  /// stopped. Once the put is due, it also leaves one replica behind, which may be this node's, and
-  /// always the same one while that stays slow. Only an urgent put leaves a peer that the log's
-  /// quorum cannot do without, and if such a peer is slow, it is asked to store the blob ahead of
-  /// most.
-  Hold put(ShardId shard, std::vector<NodeId> peers, std::size_t peers_needed, const Blob& blob,
-           const PutHints& hints, Task done);
+  /// Calls `done` once a quorum of this node and `peers` has stored the blob. It waits for the rest
+  /// too, since a record that reached one of them before its blob would hold up that log: briefly
+  /// if it is urgent, and otherwise unless one has all but stopped. Once the put is due, it also
+  /// leaves one replica behind, which may be this node's, and always the same one while that stays
+  /// slow. It never leaves a peer that the log's quorum cannot do without. If such a peer is slow,
+  /// it is *pressed* to store the blob ahead of most.
+  Hold put(ShardId shard, std::vector<NodeId> peers, const Blob& blob, const PutHints& hints,
+           Task done);
   /// Gives the shard's puts other peers.
-  void redirect(ShardId shard, const std::vector<NodeId>& peers, std::size_t peers_needed);
+  void redirect(ShardId shard, const std::vector<NodeId>& peers);
   /// Drops the callbacks of the shard's puts. Their Holds stay in force.
   void abandon(ShardId shard);
 
@@ -62,7 +63,6 @@ class Replicator {
   struct Put {
     ShardId shard;
     std::vector<NodeId> peers;
-    std::size_t peers_needed = 0;
     Urgency urgency = Urgency::urgent;
     std::optional<Instant> due;
     /// These two are kept until the put is complete.
@@ -92,11 +92,11 @@ class Replicator {
   };
 
   [[nodiscard]] bool is_slow(NodeId peer) const;
-  [[nodiscard]] std::vector<NodeId> slow_but_needed(ShardId shard, std::span<const NodeId> peers,
-                                                    std::size_t peers_needed) const;
+  [[nodiscard]] std::vector<NodeId> slow_but_needed(const Put& put) const;
+  [[nodiscard]] Position furthest_of(const Put& put, std::span<const NodeId> nodes) const;
   void tell_if_slow(BlobId id, const Put& put);
-  /// Of a blob that was sent a while ago.
-  void note_who_holds_up(BlobId id);
+  void review_waits();
+  void on_held_up(BlobId id, const Put& put, std::span<const NodeId> lacking);
   /// Without its bytes or a recipe, the blob is only offered.
   void send(const Transfer& transfer, const std::vector<NodeId>& peers);
   void offer(BlobId id, NodeId peer, Target& target);
@@ -107,12 +107,14 @@ class Replicator {
   [[nodiscard]] std::vector<NodeId> replicas_of(const Put& put) const;
   [[nodiscard]] std::vector<NodeId> replicas_lacking(BlobId id, const Put& put) const;
   [[nodiscard]] bool is_in_touch(NodeId node) const;
-  [[nodiscard]] bool is_quorum(const Put& put, std::span<const NodeId> nodes) const;
   [[nodiscard]] bool has_quorum(const Put& put, std::span<const NodeId> lacking) const;
   /// Of a blob that is being written here.
   void hurry_if_overdue(BlobId id);
   [[nodiscard]] bool may_leave_behind(const Put& put, std::span<const NodeId> awaited) const;
   [[nodiscard]] bool is_behind(NodeId peer) const;
+  /// The others, if they are no further behind in the log than those.
+  [[nodiscard]] std::vector<NodeId> stand_ins(const Put& put,
+                                              std::span<const NodeId> lacking) const;
   /// Whether the record would have to wait for one of those, or for one that is further behind.
   [[nodiscard]] bool would_stall_log(const Put& put, std::span<const NodeId> lacking) const;
   void review_at(Ticks deadline, BlobId id, Put& put);

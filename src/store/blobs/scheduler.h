@@ -47,7 +47,7 @@ class Scheduler {
   };
   void add_write(Blob blob, Need need) { writes_.add(std::move(blob), need, loop_.now()); }
   [[nodiscard]] bool has_room(Need need) const;
-  void hurry(BlobId id) { writes_.hurry(id); }
+  void hurry(BlobId id, Need need = Need::urgent) { writes_.hurry(id, need); }
   /// A quorum waits, so urgent blobs are written even in a rest. False if there are none.
   bool on_awaited();
   /// Empty if none is due. Otherwise `on_batch_written` must follow.

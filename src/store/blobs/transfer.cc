@@ -1,5 +1,7 @@
 #include "store/blobs/transfer.h"
 
+#include <algorithm>
+
 #include "store/blobs/blobs.pb.h"
 
 namespace perdure::store {
@@ -15,7 +17,12 @@ constexpr std::size_t message_bytes = chunk_bytes / 2;
 
 void BlobSender::add(Transfer transfer) {
   if (transfer.blob.bytes) unsent_bytes_ += transfer.blob.bytes->size();
-  ask_for_turn(queue_.emplace_back(std::move(transfer)).urgency == Urgency::urgent);
+  const bool is_urgent = transfer.urgency == Urgency::urgent;
+  const auto may_wait = [](const Transfer& other) { return other.urgency != Urgency::urgent; };
+  const auto unbegun = queue_.begin() + (rest_ ? 1 : 0);
+  queue_.insert(is_urgent ? std::find_if(unbegun, queue_.end(), may_wait) : queue_.end(),
+                std::move(transfer));
+  ask_for_turn(is_urgent);
 }
 
 void BlobSender::ask_for_turn(bool is_urgent) {

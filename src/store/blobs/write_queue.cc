@@ -21,12 +21,13 @@ void WriteQueue::add(Blob blob, Need need, Instant now) {
   line.blobs.push_back({std::move(blob), now});
 }
 
-void WriteQueue::hurry(BlobId id) {
+void WriteQueue::hurry(BlobId id, Need need) {
   for (Line& line : lines_ | std::views::drop(1)) {
     const auto found = std::ranges::find(line.blobs, id, &Blob::id);
     if (found == line.blobs.end()) continue;
+    if (&line == &this->line(need)) return;
     line.bytes -= found->bytes->size();
-    add(*found, Need::urgent, found->since);
+    add(*found, need, found->since);
     line.blobs.erase(found);
     return;
   }

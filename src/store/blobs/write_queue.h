@@ -38,8 +38,8 @@ enum class Need {
 class WriteQueue {
  public:
   void add(Blob blob, Need need, Instant now);
-  /// Makes a blob urgent, if it waits here.
-  void hurry(BlobId id);
+  /// Gives a blob that need, if it waits here and is not urgent.
+  void hurry(BlobId id, Need need);
   /// Ends with the blob that passes `bytes`. Those that are not urgent come only if `takes_all`,
   /// and then get a quarter of that at least.
   [[nodiscard]] std::vector<Blob> take(std::size_t bytes, bool takes_all);

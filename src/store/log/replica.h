@@ -94,6 +94,8 @@ class Replica {
   void on_fetch(NodeId peer, const wire::Fetch& fetch);
   void on_slice(NodeId peer, Slice& slice);
   void on_release(NodeId peer, const wire::Release& release);
+  /// As in Replicator::Logs.
+  void on_put_held_up(std::span<const NodeId> nodes) { spare_watch_.on_put_held_up(nodes); }
 
   /// admin.proto describes these four. They return once they have begun.
   [[nodiscard]] Result<> propose(const ShardConfig& wanted);

@@ -138,6 +138,13 @@ class Roster {
   }
   [[nodiscard]] bool quorum_is_in_touch() const { return !in_touch_.empty(); }
 
+  /// Whether the nodes that pass the test hold a quorum, whatever they report. Nor does safety rest
+  /// on this.
+  template <typename Test>
+  [[nodiscard]] bool is_quorum(Test test) const {
+    return std::ranges::all_of(sets_, [&](const DecidingSet& set) { return set.has_quorum(test); });
+  }
+
   /// Whether most members of each set are in touch and pass the test. No rule of safety uses it.
   template <typename Test>
   [[nodiscard]] bool most_members(Test test) const {

@@ -84,24 +84,32 @@ bool SpareWatch::is_short_of_members() const {
          std::cmp_greater_equal(std::ranges::count_if(roster_.reports(), is_able), members_max / 2);
 }
 
+bool SpareWatch::is_here(NodeId node) const {
+  const Report* report = roster_.find(node);
+  return report != nullptr && report->proven && report->fit;
+}
+
+bool SpareWatch::would_spares_help(const std::function<bool(NodeId)>& test) const {
+  return !roster_.most_members([&](const Report& report) { return test(report.node); }) &&
+         roster_.is_quorum([&](NodeId node) {
+           return is_spare(log_.config(), node) || (is_here(node) && test(node));
+         });
+}
+
+void SpareWatch::on_put_held_up(std::span<const NodeId> nodes) {
+  if (would_spares_help([&](NodeId node) { return std::ranges::count(nodes, node) > 0; }))
+    held_up_ticks_ = spare_linger_ticks;
+}
+
 // With every member there, the cause may be an overload, which copying would only add to.
 bool SpareWatch::is_held_up(const Tenure* lead) {
-  const auto is_here = [&](NodeId node) {
-    const Report* report = roster_.find(node);
-    return report != nullptr && report->proven && report->fit;
-  };
-  if (lead == nullptr || std::ranges::all_of(roster_.voters(), is_here)) {
+  if (lead == nullptr ||
+      std::ranges::all_of(roster_.voters(), [&](NodeId node) { return is_here(node); })) {
     held_up_ticks_ = 0;
     return false;
   }
-  const auto has_it = [&](const Report& report) { return lead->has_awaited(report); };
-  const auto would_commit = [&](const DecidingSet& set) {
-    return set.has_quorum([&](NodeId node) {
-      return is_spare(log_.config(), node) || (is_here(node) && has_it(*roster_.find(node)));
-    });
-  };
-  const bool waits = lead->wait_ticks() >= laggard_ticks && !roster_.most_members(has_it) &&
-                     std::ranges::all_of(deciding_sets(log_.config()), would_commit);
+  const auto has_it = [&](NodeId node) { return lead->has_awaited(*roster_.find(node)); };
+  const bool waits = lead->wait_ticks() >= laggard_ticks && would_spares_help(has_it);
   held_up_ticks_ = waits ? spare_linger_ticks : std::max<Ticks>(held_up_ticks_, 1) - 1;
   return held_up_ticks_ > 0;
 }

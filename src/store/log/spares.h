@@ -33,13 +33,18 @@ class SpareWatch {
   /// To an owner: whether that spare holds what it should.
   [[nodiscard]] bool is_ready(NodeId spare, const Tenure& tenure) const;
 
+  /// A checkpoint has waited long, and only those nodes could take its record.
+  void on_put_held_up(std::span<const NodeId> nodes);
   /// `lead` is null unless this replica has won an election. Returns whether it needs another tick.
   [[nodiscard]] bool tick(const Proof& proof, const Tenure* lead, const IsComplete& is_complete);
 
  private:
   [[nodiscard]] bool is_short_of_members() const;
-  /// A member is missing, and commits have lately waited long for another.
+  /// A member is missing, and commits or checkpoints have lately waited long for another.
   [[nodiscard]] bool is_held_up(const Tenure* lead);
+  [[nodiscard]] bool is_here(NodeId node) const;
+  /// Whether the members that pass the test are too few, and would be enough with the spares.
+  [[nodiscard]] bool would_spares_help(const std::function<bool(NodeId)>& test) const;
   /// Only with the spares is there a quorum that has room.
   [[nodiscard]] bool is_short_of_room();
   [[nodiscard]] bool can_do_without(const Tenure* tenure, const IsComplete& is_complete);

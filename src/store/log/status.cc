@@ -87,6 +87,20 @@ ShardStatus status_of(const Replica& replica, const ReplicaContext& context) {
   return status;
 }
 
+std::string describe_progress(const Replica& replica) {
+  std::string text =
+      fmt::format("{} of {} entries", replica.committed(), replica.log().head().index);
+  for (const NodeId node : replica.holders()) {
+    const Report* report = replica.roster().find(node);
+    text += fmt::format("; node-{} ", node.value());
+    text += report == nullptr
+                ? "is away"
+                : fmt::format("has {}{}{}", report->head.index, report->proven ? "" : ", unproven",
+                              report->fit ? "" : ", unfit");
+  }
+  return text;
+}
+
 bool lacks_quorum(const Replica& replica) {
   const Log& log = replica.log();
   const Proof& proof = replica.proof();

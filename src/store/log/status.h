@@ -15,5 +15,7 @@ namespace perdure::store {
 
 /// Whether it leads, and some member that keeps up has yet to sync all that it has written.
 [[nodiscard]] bool is_spreading(const Replica& replica);
+/// For an owner: how far each replica has the log.
+[[nodiscard]] std::string describe_progress(const Replica& replica);
 
 }  // namespace perdure::store
