@@ -261,6 +261,59 @@ TEST_F(Spares, StandInForAMemberThatOnlyCheckpointsWaitFor) {
   EXPECT_LT(called_at.value_or(30s), 8s);
 }
 
+/// Node 0 owns six shards, whose checkpoints have lost member 2 and wait for member 3.
+class SparesOfManyShards : public Scenario {
+ protected:
+  static constexpr std::uint64_t shards = 6;
+
+  SparesOfManyShards() : Scenario({.nodes = 6, .shards = shards, .placement = placement()}) {}
+
+  static std::vector<ShardConfig> placement() {
+    std::vector<ShardConfig> configs(shards, config_of({0, 1, 2, 3}, {4, 5}));
+    for (std::uint64_t number = 0; number < shards; ++number) {
+      configs[number].set_shard(number);
+      configs[number].set_shard_count(shards);
+    }
+    return configs;
+  }
+  void put_to_each(std::uint64_t bytes) {
+    for (std::uint64_t number = 0; number < shards; ++number) {
+      owner().append_blob(ShardId{number}, {++blobs_made, bytes},
+                          {.urgency = Urgency::background, .due = site.world.clock.now() - 5s});
+    }
+  }
+  void hold_up() {
+    put_to_each(4 << 20);
+    site.run_for(5s);
+    cut_power({2});
+    site.machine(3).set_disk_speed(200 << 10);
+    put_to_each(1 << 20);
+  }
+  auto count_calls() {
+    return std::ranges::count_if(owner().store().status(), &ShardStatus::needs_spares);
+  }
+
+  std::uint64_t blobs_made = 0;
+};
+
+TEST_F(SparesOfManyShards, CopyOnlyAFewAtATimeForALaggard) {
+  for (const std::size_t spare : {4, 5}) site.machine(spare).set_disk_speed(4 << 20);
+  hold_up();
+
+  ASSERT_TRUE(site.run_until([&] { return count_calls() > 0; }));
+  site.run_for(1s);
+
+  EXPECT_EQ(count_calls(), 2);
+  EXPECT_TRUE(site.run_until([&] { return count_calls() > 2; }));
+}
+
+TEST_F(SparesOfManyShards, AreNotCalledForALaggardIfOneHasLittleRoom) {
+  disk(5).set_size(20 << 20);
+  hold_up();
+
+  EXPECT_FALSE(site.run_until([&] { return count_calls() > 0; }, 10s));
+}
+
 TEST_F(Spares, WhatTheyHelpedToCommitOutlivesTheDisksOfBothMembers) {
   cut_power({2, 3});
   ASSERT_TRUE(goes_on_within(1s));

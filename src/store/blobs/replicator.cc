@@ -140,7 +140,15 @@ void Replicator::review_waits() {
 // It may have been sent before the peer was known to be needed, or be among what that has to fetch.
 void Replicator::on_held_up(BlobId id, const Put& put, std::span<const NodeId> lacking) {
   for (const NodeId node : lacking) held_up_at_[node] = now_;
-  if (now_ - put.began >= laggard_ticks) logs_.on_held_up(put.shard, stand_ins(put, lacking));
+  if (now_ - put.began >= laggard_ticks) {
+    const Spread& spread = spreads_.at(id);
+    std::vector<NodeId> quick = stand_ins(put, lacking);
+    std::erase_if(quick, [&](NodeId node) {
+      const Ticks at = node == self_ ? spread.stored_here_at : spread.targets.at(node).stored_at;
+      return at >= put.began + held_up_ticks;
+    });
+    logs_.on_held_up(put.shard, quick);
+  }
   if (!put.due) return;
   for (const NodeId peer : slow_but_needed(put)) {
     if (std::ranges::count(lacking, peer) > 0) mesh_.send(peer, wire::BlobNotice::PRESS, id);

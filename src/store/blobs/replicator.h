@@ -25,6 +25,7 @@ class Replicator {
     /// Whether those nodes could commit a record, if only they had its blobs.
     std::function<bool(ShardId, std::span<const NodeId>)> is_quorum;
     /// A small checkpoint has waited for `laggard_ticks`, and only those could take its record.
+    /// They stored it promptly.
     std::function<void(ShardId, std::span<const NodeId>)> on_held_up;
   };
 

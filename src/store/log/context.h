@@ -50,6 +50,8 @@ struct ReplicaContext {
   bool declines_offers = true;
   /// When each node was last offered a shard.
   std::map<NodeId, Instant> offered_at;
+  /// The shards that this node leads whose spares are copying them, to stand in for a laggard.
+  std::set<ShardId> copying_for_laggards;
   /// For how much longer no election may begin, as the site is being stopped.
   Ticks elections_held = 0;
   /// In how many of the shards that this node leads each node has a vote.

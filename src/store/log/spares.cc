@@ -7,6 +7,10 @@ namespace {
 
 /// Each release costs the spare a sync.
 constexpr Ticks release_ticks = ticks(200ms);
+/// Where many nodes lag, copies for all their shards at once would make more of them lag.
+constexpr std::size_t copies_for_laggards_max = 2;
+/// An owner leads about this part of what its disk holds, and all of that may come to a spare.
+constexpr std::uint64_t led_divisor = 4;
 
 }  // namespace
 
@@ -40,6 +44,7 @@ bool SpareWatch::is_ready(NodeId spare, const Tenure& tenure) const {
 bool SpareWatch::tick(const Proof& proof, const Tenure* lead, const IsComplete& is_complete) {
   const ShardConfig& config = log_.config();
   const Tenure* tenure = lead != nullptr && lead->owned() ? lead : nullptr;
+  context_.copying_for_laggards.erase(log_.shard());
   if (log_.removed() || !takes_part(config, context_.self) || spares(config).empty()) {
     return needs_spares_ = false;
   }
@@ -98,7 +103,21 @@ bool SpareWatch::would_spares_help(const std::function<bool(NodeId)>& test) cons
 
 void SpareWatch::on_put_held_up(std::span<const NodeId> nodes) {
   if (would_spares_help([&](NodeId node) { return std::ranges::count(nodes, node) > 0; }))
-    held_up_ticks_ = spare_linger_ticks;
+    note_hold_up();
+}
+
+void SpareWatch::note_hold_up() {
+  const DiskRoom& room = context_.room;
+  const bool begins = held_up_ticks_ == 0 && !needs_spares_;
+  const std::uint64_t least_bytes =
+      room.scant_bytes() + (begins ? room.status().held_bytes() / led_divisor : 0);
+  const auto has_room = [&](NodeId node) { return room.room_of(node) >= least_bytes; };
+  if (!std::ranges::all_of(spares(log_.config()), has_room) ||
+      (begins && context_.copying_for_laggards.size() >= copies_for_laggards_max)) {
+    return;
+  }
+  held_up_ticks_ = spare_linger_ticks;
+  if (begins) context_.copying_for_laggards.insert(log_.shard());
 }
 
 // With every member there, the cause may be an overload, which copying would only add to.
@@ -109,9 +128,16 @@ bool SpareWatch::is_held_up(const Tenure* lead) {
     return false;
   }
   const auto has_it = [&](NodeId node) { return lead->has_awaited(*roster_.find(node)); };
-  const bool waits = lead->wait_ticks() >= laggard_ticks && would_spares_help(has_it);
-  held_up_ticks_ = waits ? spare_linger_ticks : std::max<Ticks>(held_up_ticks_, 1) - 1;
-  return held_up_ticks_ > 0;
+  if (held_up_ticks_ > 0) --held_up_ticks_;
+  if (lead->wait_ticks() >= laggard_ticks && would_spares_help(has_it)) note_hold_up();
+  if (held_up_ticks_ == 0) return false;
+  const auto is_copying = [&](NodeId node) {
+    const Report* report = roster_.find(node);
+    return report != nullptr && !lead->keeps_up(report);
+  };
+  if (std::ranges::any_of(spares(log_.config()), is_copying))
+    context_.copying_for_laggards.insert(log_.shard());
+  return true;
 }
 
 bool SpareWatch::is_short_of_room() {

@@ -23,8 +23,7 @@ class SpareWatch {
  public:
   using IsComplete = std::function<bool(NodeId)>;
 
-  SpareWatch(const ReplicaContext& context, const Log& log, const Roster& roster,
-             Contacts& contacts)
+  SpareWatch(ReplicaContext& context, const Log& log, const Roster& roster, Contacts& contacts)
       : context_(context), log_(log), roster_(roster), contacts_(contacts) {}
 
   [[nodiscard]] bool needs_spares() const { return needs_spares_; }
@@ -42,6 +41,8 @@ class SpareWatch {
   [[nodiscard]] bool is_short_of_members() const;
   /// A member is missing, and commits or checkpoints have lately waited long for another.
   [[nodiscard]] bool is_held_up(const Tenure* lead);
+  /// It counts as that from now on, if the spares are at work already or may begin.
+  void note_hold_up();
   [[nodiscard]] bool is_here(NodeId node) const;
   /// Whether the members that pass the test are too few, and would be enough with the spares.
   [[nodiscard]] bool would_spares_help(const std::function<bool(NodeId)>& test) const;
@@ -51,7 +52,7 @@ class SpareWatch {
   /// Returns whether some spare that is in touch is not yet ready.
   bool release(const Tenure& tenure, const IsComplete& is_complete);
 
-  const ReplicaContext& context_;
+  ReplicaContext& context_;
   const Log& log_;
   const Roster& roster_;
   Contacts& contacts_;
