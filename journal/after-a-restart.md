@@ -9,7 +9,7 @@ On the last machine nine processes in ten were released by 3.8 s. The rest then 
 
 | Change | What shows it | Cost |
 |---|---|---|
-| A resumed process's first checkpoint waits while its node is in a *rush*: from a crowd of resumes until their first calls are answered. So do tidying and cold pages | At full size a host had written 116 MB after 4.9 s, when 90% of the machines were back. In the steady state it writes 330 MB in that time | The first checkpoint may come 8 s after the resume, where it was 6. A second crash in that time redoes more |
+| A resumed process's first checkpoint waits while its node is in a *rush*: from a crowd of resumes until their first calls are answered. So do tidying and cold pages | At full size a host had written 116 MB after 4.9 s, when 90% of the machines were back. In the steady state it writes 330 MB in that time | The first checkpoint may come 7 s after the resume, where it was 6. A second crash in that time redoes more |
 | A replay that outlasts the barrier goes ahead of live processes, on the loop and on the cores (`process/life/precedence.h`) | Not shown by itself. Our one pair of runs was spoilt by other work on its cores | Four system calls for each such replay |
 | Holders of leases are restored first. One waits at the barrier for other holders until a third of its term, and not for only an eighth | Unit tests only. Where all hold leases, as in the lab, the eighth had cut the barrier to 1.5 s | A holder may go live later, by up to a fifth of its term |
 
@@ -24,7 +24,7 @@ Together with that day's other changes, these gained nothing on 15 calm hosts: f
 | A node that restores leaves pushed blobs unread | Not built. Its logs would lag, and it could not stand in for a lost rack |
 | **The node's own first calls** | Chosen. A node's processes call nearly every machine, so their last answer comes when the slowest is back |
 
-The wait ends after three fifths of an interval at the latest. Each process then keeps to a random point of a whole interval, so there is no wave, and the last has 2 s in which to be stored within two intervals.
+The wait ends after two fifths of an interval at the latest. It was three, which [left too little slack](bugs/stalled-owner-delayed-checkpoints.md). Each process then keeps to a random point of a whole interval, so there is no wave, and the last has 3 s in which to be stored within two intervals.
 In one run of five machines and 200 processes, a rack that was lost 1.6 s after the launch was back in 1.2 s, and the checker passed.
 The scrub was left alone. It reads about a blob a second.
 
