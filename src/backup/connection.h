@@ -19,7 +19,7 @@ class Connection {
     link_->send(request.SerializeAsString());
   }
 
-  /// Runs the loop until the next message has come.
+  /// Runs the loop until the next message has come. One that is moving outlasts the deadline.
   template <typename Reply>
   Result<Reply> receive(Instant deadline) {
     Reply reply;
@@ -47,6 +47,8 @@ class Connection {
   std::string part_;
   std::deque<std::string> received_;
   std::optional<Error> closed_by_;
+  /// Since the last whole message.
+  std::optional<Instant> progressed_at_;
   std::unique_ptr<io::Link> link_;
 };
 

@@ -79,6 +79,8 @@ class Channel {
   [[nodiscard]] bool is_down() const;
   [[nodiscard]] Instant down_since() const { return down_since_; }
   [[nodiscard]] bool is_in_touch() const { return ready_ && !is_silent_; }
+  /// When a reply last came, or a long message moved.
+  [[nodiscard]] Instant spoke_at() const { return std::max(heard_at_, progressed_at_); }
   /// These two are of the latest reply.
   [[nodiscard]] Instant heard_at() const { return heard_at_; }
   [[nodiscard]] std::uint64_t reached_nonce() const { return seen_.nonce(); }
@@ -122,6 +124,7 @@ class Channel {
   /// Appends the notices and the work that are to be sent.
   void compose(std::string& out);
   void on_message(std::string_view bytes);
+  void on_progress(io::Progress whose);
   void end_excuse();
   void deliver(Rpc& rpc, Answer::Kind kind, std::string_view outcome);
   void disconnect();
@@ -195,6 +198,8 @@ class Channel {
   Instant rebuilt_at_;
   /// When a scout was last answered.
   Instant scouted_at_;
+  /// When a long message last moved, to or from the server's process.
+  Instant progressed_at_;
   Instant refused_at_;
   Instant lost_at_;
   Instant down_since_;

@@ -19,8 +19,7 @@ ShardWatch::ShardWatch(const site::Context& context, const site::Site& site)
     : loop_(*context.loop), map_(site.shard_count, loop_.now()) {
   for (const site::Part& part : site.parts_of(site::Kind::node)) {
     const NodeId id{part.number};
-    Node& node = nodes_.try_emplace(id, remote::Peer(loop_, *context.network, part.address), part)
-                     .first->second;
+    Node& node = nodes_.try_emplace(id, context, part).first->second;
     node.peer.on_loss([this, id, &node](const Error& error) { on_silence(id, node, error); });
   }
   poll();

@@ -28,6 +28,9 @@ class ShardWatch {
 
  private:
   struct Node {
+    Node(const site::Context& context, const site::Part& own)
+        : peer(*context.loop, *context.network, own.address), part(own) {}
+
     remote::Peer peer;
     site::Part part;
     std::optional<Instant> asked_at;

@@ -7,10 +7,12 @@
 #include <list>
 #include <optional>
 
+#include "io/progress.h"
+
 namespace perdure::io {
 namespace {
 
-enum class Type : std::uint8_t { open, message, piece, close };
+enum class Type : std::uint8_t { open, message, piece, close, receipt };
 
 constexpr std::size_t piece_bytes_max = 64 << 10;
 /// While the link has this much unsent, streams keep their messages. It is one turn's worth.
@@ -63,7 +65,8 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
          .on_drained =
              [this] {
                if (!waiting_.empty()) shared_from_this()->send_backlogs();
-             }});
+             },
+         .on_progress = [this](Progress) { shared_from_this()->on_progress(); }});
   }
 
   [[nodiscard]] bool takes_streams() const {
@@ -114,6 +117,10 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
       return trunk->link_->unacknowledged_for();
     }
 
+    void report_progress(Progress whose) const {
+      if (events.on_progress) events.on_progress(whose);
+    }
+
     void drop_unsent() {
       unlink();
       unsent.clear();
@@ -145,13 +152,15 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
     Hold overflow;
     /// The pieces so far of the next message.
     std::string received;
+    ProgressPace pace;
   };
 
   [[nodiscard]] bool has_room() const { return link_->backlog_bytes() < backlog_bytes_max; }
 
   void send(std::uint32_t number, Type type, std::string_view body) {
     if (has_ended_) return;
-    if (!unanswered_since_ && type != Type::close) unanswered_since_ = loop_.turn_time();
+    const bool is_answered = type != Type::close && type != Type::receipt;
+    if (!unanswered_since_ && is_answered) unanswered_since_ = loop_.turn_time();
     link_->send_encoded([&](std::string& out) {
       append(out, number);
       append(out, type);
@@ -184,6 +193,22 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
     }
   }
 
+  void on_progress() {
+    unanswered_since_.reset();
+    // A stream may close any other.
+    for (auto next = streams_.begin(); next != streams_.end();) {
+      const auto [number, stream] = *next;
+      stream->report_progress(Progress::ahead);
+      next = streams_.upper_bound(number);
+    }
+  }
+
+  void on_piece(Stream& stream) {
+    const ProgressPace::Due due = stream.pace.on_part(loop_.turn_time());
+    if (due.receipt) send(stream.number, Type::receipt, {});
+    if (due.report) stream.report_progress(Progress::own);
+  }
+
   void on_message(std::string_view bytes) {
     unanswered_since_.reset();
     std::uint32_t number = 0;
@@ -207,12 +232,20 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
       close(stream, {code, std::string(body)});
       return true;
     }
-    if (type > Type::close || stream.received.size() + body.size() > message_bytes_max) {
+    if (type == Type::receipt) {
+      stream.report_progress(Progress::own);
+      return true;
+    }
+    if (type > Type::receipt || stream.received.size() + body.size() > message_bytes_max) {
       return false;
     }
     if (type == Type::piece || !stream.received.empty()) stream.received += body;
-    if (type == Type::piece) return true;
+    if (type == Type::piece) {
+      on_piece(stream);
+      return true;
+    }
     const std::string joined = std::exchange(stream.received, {});
+    if (joined.empty()) stream.pace.on_whole();
     if (stream.events.on_message) stream.events.on_message(joined.empty() ? body : joined);
     return true;
   }

@@ -18,6 +18,7 @@
 /// | 1 | A message, or its last piece |
 /// | 2 | An earlier piece |
 /// | 3 | The stream ends: an errno (4 bytes) and a reason |
+/// | 4 | None: a receipt for pieces, as in ProgressPace |
 ///
 /// A receiver never holds a message back. Senders with a backlog take turns, a piece at a time, so
 /// one stream's bulk delays another only by what the network has already taken. A stream's
@@ -25,7 +26,7 @@
 /// together, as for a frozen receiver, the stream with the longest ends with ENOBUFS.
 namespace perdure::io {
 
-inline constexpr std::string_view trunk_service = "trunk/1";
+inline constexpr std::string_view trunk_service = "trunk/2";
 
 /// The same network, but all its ports also take trunks.
 [[nodiscard]] std::unique_ptr<Network> accept_trunks(Loop& loop, Network& network);

@@ -25,6 +25,13 @@ struct Address {
 
 inline constexpr std::size_t message_bytes_max = 32 << 20;
 
+/// Whose long message has moved.
+enum class Progress : std::uint8_t {
+  own,
+  /// That of another link to the same program, behind which this one's messages may be waiting.
+  ahead,
+};
+
 /// An authenticated, encrypted connection that carries whole messages in order, or closes.
 /// Destroying it closes it and ends its callbacks; a callback may do so.
 ///
@@ -39,6 +46,9 @@ class Link {
     std::function<void(const Error&)> on_close;
     /// Optional: everything sent so far has been handed to the network.
     std::function<void()> on_drained;
+    /// Optional: part of a long message has come, or the far program has read part of one. Whoever
+    /// gives up a silent peer must count this as hearing from it, as with an io::SilenceLimit.
+    std::function<void(Progress)> on_progress;
   };
 
   virtual ~Link() = default;

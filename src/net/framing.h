@@ -10,7 +10,8 @@
 
 /// On a stream, each message is a four-byte little-endian length and then its bytes. A length with
 /// its top bit set marks a refusal, whose bytes are the reason, and ends the connection. The
-/// next bit marks proofs of the keys that the sender holds.
+/// next bit marks proofs of the keys that the sender holds or, with no bytes, a receipt as in
+/// io::ProgressPace.
 namespace perdure::net {
 
 static_assert(std::endian::native == std::endian::little);

@@ -15,7 +15,8 @@ constexpr std::size_t unsent_bytes_max = 4 * io::message_bytes_max;
 
 }  // namespace
 
-Pump::Pump(Loop& loop, Result<Fd> socket, std::unique_ptr<io::Link> link, Task on_end)
+Pump::Pump(Loop& loop, Result<Fd> socket, std::unique_ptr<io::Link> link, Task on_end,
+           std::function<void(io::Progress)> on_progress)
     : link_(std::move(link)),
       watch_(loop.poller(), [this] { on_ready(); }),
       ending_(loop, std::move(on_end)) {
@@ -26,7 +27,8 @@ Pump::Pump(Loop& loop, Result<Fd> socket, std::unique_ptr<io::Link> link, Task o
   }
   link_->start({.on_message = [this](std::string_view bytes) { on_message(bytes); },
                 .on_close = [this](const Error&) { end(); },
-                .on_drained = [this] { watch_what_is_needed(); }});
+                .on_drained = [this] { watch_what_is_needed(); },
+                .on_progress = std::move(on_progress)});
 }
 
 void Pump::on_message(std::string_view bytes) {

@@ -15,8 +15,9 @@ namespace perdure::net {
 class Pump {
  public:
   /// `on_end` is called once, in a turn of its own, when both have been closed. It may destroy
-  /// this.
-  Pump(Loop& loop, Result<Fd> socket, std::unique_ptr<io::Link> link, Task on_end);
+  /// this, and so may `on_progress`, which is the link's.
+  Pump(Loop& loop, Result<Fd> socket, std::unique_ptr<io::Link> link, Task on_end,
+       std::function<void(io::Progress)> on_progress = nullptr);
 
  private:
   void on_message(std::string_view bytes);

@@ -70,6 +70,8 @@ class TlsStream {
 
   /// Reads the socket once, carries on with the handshake, and adds what it decrypts to `text`.
   Result<> read(ByteQueue& text);
+  /// Of a record that is not whole yet.
+  [[nodiscard]] std::size_t undecrypted_bytes() const { return partial_.size(); }
 
   /// Encrypts and sends `text` until the socket is full, and gives how much of it was taken. It
   /// leaves an error for `flush` to report. Needs `established`.

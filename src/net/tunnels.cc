@@ -23,7 +23,11 @@ class InnerLink final : public io::Link {
     }
     connection_->open(tls, Fd(pair[0]), Side::client);
     // The connection hears of the pump's end from its socket.
-    pump_.emplace(loop, Fd(pair[1]), std::move(tunnel), [] {});
+    pump_.emplace(
+        loop, Fd(pair[1]), std::move(tunnel), [] {},
+        [connection = connection_](io::Progress) {
+          connection->report_progress(io::Progress::ahead);
+        });
   }
   ~InnerLink() override { connection_->close(); }
 

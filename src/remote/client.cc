@@ -185,7 +185,7 @@ void Client::survey(const Request::Survey& survey, std::function<void(Census)> d
 void Client::begin_round(const Request::Survey& survey, Duration grace,
                          std::function<void(Census)> done) {
   const auto round = std::make_shared<Round>(Round{.done = std::move(done)});
-  limit(*round);
+  limit(round->timer, [this, &round = *round] { finish(round); });
   Request request;
   *request.mutable_survey() = survey;
   for (auto& [node, peer] : peers_) {
@@ -216,7 +216,7 @@ void Client::ask_every_node(const std::function<Request(NodeId)>& request_for,
     }
   };
   const auto poll = std::make_shared<Poll>(std::move(done));
-  poll->timer = loop_.after(round_max, [&poll = *poll] { poll.finish(); });
+  limit(poll->timer, [&poll = *poll] { poll.finish(); });
   for (auto& [node, peer] : peers_) {
     poll->replies[node] = fail(ETIMEDOUT, "it does not answer");
     peer.ask(request_for(node), [this, poll, node](Result<Reply> reply) {
@@ -249,10 +249,10 @@ void Client::events(const EventQuery& query, std::function<void(Chronicle)> done
   });
 }
 
-void Client::limit(Round& round) {
-  round.timer = loop_.after(round_max, [this, &round] {
-    const auto is_receiving = [](const auto& peer) { return peer.second.is_receiving(); };
-    std::ranges::any_of(peers_, is_receiving) ? limit(round) : finish(round);
+void Client::limit(Hold& timer, std::function<void()> on_end) {
+  timer = loop_.after(round_max, [this, &timer, on_end = std::move(on_end)] {
+    const auto is_busy = [](const auto& peer) { return peer.second.is_transferring(); };
+    std::ranges::any_of(peers_, is_busy) ? limit(timer, on_end) : on_end();
   });
 }
 

@@ -78,7 +78,7 @@ class Client {
   /// Once every shard is claimed, it waits for the other nodes for at most `grace`.
   void begin_round(const Request::Survey& survey, Duration grace, std::function<void(Census)> done);
   void on_owners(const Census& census);
-  void limit(Round& round);
+  void limit(Hold& timer, std::function<void()> on_end);
   void finish(Round& round);
 
   io::Loop& loop_;

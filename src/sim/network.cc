@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/invariant.h"
+#include "io/progress.h"
 #include "io/timer.h"
 
 namespace perdure::sim {
@@ -14,9 +15,13 @@ constexpr Duration first_retry = 200ms;
 /// A sender gives up after about a minute. One that is gone gives up much sooner.
 constexpr Duration retry_max = 30s;
 constexpr Duration orphan_retry_max = 1s;
+/// On a limited route, connections take turns with this much.
+constexpr std::size_t turn_bytes = 4 << 10;
+/// On such a route, the kernel sends no more than this for a link that has been closed.
+constexpr std::size_t socket_bytes = 64 << 10;
 
 struct Segment {
-  enum class Kind { open, message, close };
+  enum class Kind { open, message, receipt, close };
 
   Kind kind;
   /// The service, the message, or the reason.
@@ -35,7 +40,13 @@ struct Fabric::End : std::enable_shared_from_this<End> {
   void send(Segment::Kind kind, std::string_view bytes);
   void carry_later(Duration delay);
   void carry();
+  /// Puts the next bytes on the wires, and gives how long they take.
+  [[nodiscard]] Duration take_turn();
+  /// Drops what is in flight beyond so many bytes.
+  void keep_only(std::size_t bytes);
+  void note_acknowledgement();
   void arrive(Segment segment);
+  void on_part();
   void connect(const std::string& service);
   void tell(std::move_only_function<void(const io::Link::Events&)> call);
   void tell_closed(const std::string& reason);
@@ -51,6 +62,11 @@ struct Fabric::End : std::enable_shared_from_this<End> {
 
   std::deque<Segment> in_flight;
   std::size_t backlog_bytes = 0;
+  /// On a limited route: how much of `in_flight` has crossed, and how much more is on the wires.
+  std::size_t crossed_bytes = 0;
+  std::size_t crossing_bytes = 0;
+  bool is_carrying = false;
+  io::ProgressPace pace;
   Duration retry = first_retry;
   Instant sent_at = Instant::min();
   /// Empty until it has connected.
@@ -68,7 +84,9 @@ class Fabric::Link final : public io::Link {
   ~Link() override {
     end_->loop = nullptr;
     end_->events.reset();
-    if (!end_->fabric.unpowered_.contains(end_->route.first)) {
+    const bool has_power = !end_->fabric.unpowered_.contains(end_->route.first);
+    if (end_->fabric.is_limited(end_->route)) end_->keep_only(has_power ? socket_bytes : 0);
+    if (has_power) {
       send_waiting();
       end_->send(Segment::Kind::close, farewell_);
     }
@@ -151,26 +169,41 @@ void Fabric::End::send(Segment::Kind kind, std::string_view bytes) {
   Traffic& traffic = route.first == route.second ? fabric.within_hosts_ : fabric.between_hosts_;
   traffic.bytes += bytes.size();
   if (std::exchange(sent_at, fabric.clock_.now()) != fabric.clock_.now()) ++traffic.packets;
-  if (in_flight.size() == 1) carry_later(latency);
+  if (!is_carrying) carry_later(latency);
 }
 
 void Fabric::End::carry_later(Duration delay) {
+  is_carrying = true;
   fabric.clock_.after(delay, [end = shared_from_this()] { end->carry(); });
 }
 
 void Fabric::End::carry() {
+  is_carrying = false;
   if (const auto stall = fabric.stalls_.find(route.second);
       stall != fabric.stalls_.end() && stall->second > fabric.clock_.now()) {
     return carry_later(stall->second - fabric.clock_.now());
   }
   if (fabric.is_open(route)) {
     retry = first_retry;
+    const bool has_moved = crossing_bytes > 0;
+    const bool was_partial = crossed_bytes > 0;
+    crossed_bytes += std::exchange(crossing_bytes, 0);
     for (; !in_flight.empty(); in_flight.pop_front()) {
       const Duration wait = in_flight.front().arrival - fabric.clock_.now();
       if (wait > Duration{}) return carry_later(wait);
-      backlog_bytes -= in_flight.front().bytes.size();
-      has_lost_acknowledgement = !fabric.is_open({route.second, route.first});
-      if (!has_lost_acknowledgement) acknowledged_at = fabric.clock_.now();
+      const std::size_t size = in_flight.front().bytes.size();
+      const auto far = other_end.lock();
+      if (crossed_bytes < size && fabric.is_limited(route)) {
+        if (has_moved && crossed_bytes > 0) {
+          note_acknowledgement();
+          if (far) far->on_part();
+        }
+        return carry_later(take_turn());
+      }
+      if (far && !was_partial && in_flight.size() == 1) far->pace.on_whole();
+      crossed_bytes -= std::min(crossed_bytes, size);
+      backlog_bytes -= size;
+      note_acknowledgement();
       arrive(std::move(in_flight.front()));
     }
     tell([](const io::Link::Events& to) {
@@ -178,14 +211,50 @@ void Fabric::End::carry() {
     });
   } else if (fabric.refusals_.contains(route)) {
     in_flight.clear();
+    crossed_bytes = crossing_bytes = 0;
     tell_closed("the connection was refused or reset");
   } else if (retry < (loop != nullptr ? retry_max : orphan_retry_max)) {
     return carry_later(std::exchange(retry, retry * 2));
   } else {
     in_flight.clear();
+    crossed_bytes = crossing_bytes = 0;
     tell_closed("the connection timed out");
     other_end.reset();
   }
+}
+
+Duration Fabric::End::take_turn() {
+  std::size_t ready = 0;
+  for (const Segment& segment : in_flight) {
+    if (segment.arrival > fabric.clock_.now() || ready >= crossed_bytes + turn_bytes) break;
+    ready += segment.bytes.size();
+  }
+  crossing_bytes = std::min(ready - crossed_bytes, turn_bytes);
+  return fabric.occupy(route, crossing_bytes);
+}
+
+void Fabric::End::keep_only(std::size_t bytes) {
+  std::size_t kept = 0;
+  auto next = in_flight.begin();
+  for (; next != in_flight.end() && kept + next->bytes.size() <= crossed_bytes + bytes; ++next) {
+    kept += next->bytes.size();
+  }
+  for (; next != in_flight.end(); next = in_flight.erase(next)) backlog_bytes -= next->bytes.size();
+  crossed_bytes = std::min(crossed_bytes, kept);
+  crossing_bytes = std::min(crossing_bytes, kept - crossed_bytes);
+}
+
+void Fabric::End::note_acknowledgement() {
+  has_lost_acknowledgement = !fabric.is_open({route.second, route.first});
+  if (!has_lost_acknowledgement) acknowledged_at = fabric.clock_.now();
+}
+
+void Fabric::End::on_part() {
+  tell([this](const io::Link::Events& to) {
+    const io::ProgressPace::Due due = pace.on_part(loop->now());
+    if (due.receipt && in_flight.empty()) send(Segment::Kind::receipt, {});
+    if (due.report && to.on_progress) to.on_progress(io::Progress::own);
+  });
 }
 
 void Fabric::End::arrive(Segment segment) {
@@ -199,6 +268,10 @@ void Fabric::End::arrive(Segment segment) {
     }
   } else if (segment.kind == Segment::Kind::close) {
     far->tell_closed(segment.bytes);
+  } else if (segment.kind == Segment::Kind::receipt) {
+    far->tell([](const io::Link::Events& to) {
+      if (to.on_progress) to.on_progress(io::Progress::own);
+    });
   } else {
     far->tell([bytes = std::move(segment.bytes)](const auto& to) { to.on_message(bytes); });
   }
@@ -233,7 +306,37 @@ void Fabric::delay(const std::string& from, const std::string& to, Duration extr
   delays_[{from, to}] = extra;
 }
 
+void Fabric::limit(const std::string& host, std::uint64_t sends, std::uint64_t receives) {
+  for (const auto& [wires, rate] : {std::pair(&sending_, sends), {&receiving_, receives}}) {
+    wires->erase(host);
+    if (rate > 0) (*wires)[host].bytes_per_second = rate;
+  }
+}
+
+bool Fabric::is_limited(const Route& route) const {
+  const auto& [from, to] = route;
+  return (sending_.contains(from) || receiving_.contains(to)) && from != to;
+}
+
+Duration Fabric::occupy(const Route& route, std::size_t bytes) {
+  const Instant now = clock_.now();
+  Instant end = now;
+  const auto queue_on = [&](std::map<std::string, Wire>& wires, const std::string& host) {
+    const auto found = wires.find(host);
+    if (found == wires.end()) return;
+    Wire& wire = found->second;
+    wire.free_at = std::max(wire.free_at, now) +
+                   Duration(Duration(1s).count() * bytes / wire.bytes_per_second);
+    end = std::max(end, wire.free_at);
+  };
+  queue_on(sending_, route.first);
+  queue_on(receiving_, route.second);
+  return end - now;
+}
+
 void Fabric::heal() {
+  sending_.clear();
+  receiving_.clear();
   delays_.clear();
   cuts_.clear();
   refusals_.clear();

@@ -27,6 +27,9 @@ class Fabric {
   void cut(const std::string& from, const std::string& to) { cuts_.emplace(from, to); }
   /// The same, but the sender is told at once, as by a firewall that rejects.
   void refuse(const std::string& from, const std::string& to) { refusals_.emplace(from, to); }
+  /// What a host's link to the others carries each way, in bytes a second, until `heal`. Its
+  /// connections share that evenly. 0 is no limit.
+  void limit(const std::string& host, std::uint64_t sends, std::uint64_t receives);
   void isolate(const std::string& host) { isolated_.insert(host); }
   void heal();
   void set_power(const std::string& host, bool on);
@@ -53,6 +56,15 @@ class Fabric {
   struct End;
   using Route = std::pair<std::string, std::string>;
 
+  /// One direction of a host's link.
+  struct Wire {
+    std::uint64_t bytes_per_second = 0;
+    Instant free_at;
+  };
+
+  [[nodiscard]] bool is_limited(const Route& route) const;
+  /// Queues that many bytes on the route's wires, and gives how long they take to cross.
+  [[nodiscard]] Duration occupy(const Route& route, std::size_t bytes);
   [[nodiscard]] bool is_open(const Route& route) const;
   [[nodiscard]] Duration draw_latency(const Route& route);
 
@@ -60,6 +72,8 @@ class Fabric {
   Chance& chance_;
   Latency latency_{100us, 1ms};
   std::map<Route, Duration> delays_;
+  std::map<std::string, Wire> sending_;
+  std::map<std::string, Wire> receiving_;
   std::set<Route> cuts_;
   std::set<Route> refusals_;
   std::set<std::string> isolated_;

@@ -150,6 +150,46 @@ TEST(NamesThere, ACallToAServerThatIsDownTimesOutOnTime) {
   }
 }
 
+constexpr std::size_t large_call_bytes = 1'000'000;
+
+TEST(SlowLink, LargeCallsEndInTheirTimeAndNoneBehindThemTimesOut) {
+  for (const std::uint64_t rate : {50'000, 200'000, 1'000'000}) {
+    for (const bool is_connected : {true, false}) {
+      SCOPED_TRACE(fmt::format("{} {}", rate, is_connected));
+      Site site(1);
+      if (!is_connected) {
+        site.node.kill();
+        site.caller = &site.node.start<Caller>();
+        site.world.clock.run_for(5s);
+      }
+      site.world.fabric.limit(site.server.machine.host(), rate, rate);
+      for (int i = 0; i < 8; ++i) site.caller->call(server_name, std::string(large_call_bytes, 'a'));
+      site.call_for(1s);
+
+      site.world.clock.run_for(8 * large_call_bytes / rate * 1100ms);
+
+      EXPECT_EQ(site.caller->waiting(), 0);
+      EXPECT_EQ(site.timeouts_since({}), 0);
+    }
+  }
+}
+
+TEST(SlowLink, ALargeCallTimesOutOnceItsServerHasStoppedReadingIt) {
+  for (const Absence how : {Absence::killed, Absence::unpowered, Absence::frozen}) {
+    Site site(1);
+    site.world.fabric.limit(site.server.machine.host(), 50'000, 50'000);
+    site.caller->call(server_name, std::string(large_call_bytes, 'a'));
+    site.world.clock.run_for(10s);
+    ASSERT_EQ(site.timeouts_since({}), 0);
+
+    how == Absence::frozen ? site.server.machine.loop().pause(1min)
+                           : site.server.crash(how == Absence::unpowered);
+    site.world.clock.run_for(allowance + 4s);
+
+    EXPECT_EQ(site.timeouts_since({}), 1);
+  }
+}
+
 TEST(FlappingLink, NoCallThatIsMadeAfterItsReturnTimesOut) {
   for (int seed = 1; seed <= 60; ++seed) {
     SCOPED_TRACE(seed);

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "kit/copies/mending.h"
 #include "kit/copies/transfer.h"
 #include "kit/core/identity.h"
 #include "tests/copies/writer.h"
@@ -30,7 +31,7 @@ struct Member {
     has_fetched = false;
     trouble.clear();
     fetching =
-        kit::copies::fetch(world.loop(), world.network(),
+        kit::copies::fetch(world.loop(), network,
                            {.folder = folder,
                             .volume = volume,
                             .index_min = copy->fetch_index_min(),
@@ -44,7 +45,8 @@ struct Member {
 
   World& world;
   Path folder;
-  std::unique_ptr<io::Port> port = world.network().listen({"host", 0}).value();
+  sim::Network network{world.fabric(), world.loop(), folder.filename()};
+  std::unique_ptr<io::Port> port = network.listen({"", 0}).value();
   std::unique_ptr<Copy> copy;
   Hold serving;
   Hold fetching;
@@ -144,6 +146,55 @@ TEST_F(Seeding, ANewcomerIsSeededFromARunningServerWhileTheLogIsTrimmed) {
 
   expect_current(newcomer);
   EXPECT_EQ(newcomer.trouble, "");
+}
+
+TEST_F(Seeding, OverASlowLinkAFetchTakesItsSizeOverTheRate) {
+  write_large_object();
+  trim();
+  deliver(newcomer);
+  world.fabric().limit("newcomer", 100 << 10, 100 << 10);
+
+  newcomer.start_fetch({primary.port->address()});
+  world.run_for(240s);
+
+  EXPECT_TRUE(newcomer.has_fetched);
+  EXPECT_EQ(newcomer.trouble, "");
+}
+
+TEST_F(Seeding, OverASlowLinkASourceThatIsCutOffIsGivenUpAsSoonAsEver) {
+  write_large_object();
+  trim();
+  deliver(newcomer);
+  world.fabric().limit("newcomer", 100 << 10, 100 << 10);
+  newcomer.start_fetch({primary.port->address()});
+  world.run_for(20s);
+  ASSERT_EQ(newcomer.trouble, "");
+
+  world.fabric().isolate("primary");
+  world.run_for(kit::copies::peer_patience + 10ms);
+
+  EXPECT_THAT(newcomer.trouble, HasSubstr("it does not answer"));
+}
+
+TEST_F(Seeding, OverASlowLinkDamagedBlocksAreStillFound) {
+  using kit::sqlite::ObjectChecksums;
+  constexpr std::size_t block_bytes = ObjectChecksums::block_bytes;
+  write_large_object();
+  trim();
+  kit::copies::Mending what{.folder = newcomer.folder, .volume = volume, .only_looks = true};
+  for (std::uint64_t block = 0; block < (2 << 20) / block_bytes; ++block) {
+    const auto bytes = writer->database().objects().read(9, block * block_bytes, block_bytes);
+    what.flaws.push_back({{9, block}, ObjectChecksums::sum_of(bytes.value())});
+  }
+  what.peers = [&] { return kit::copies::Peers{.addresses = {primary.port->address()}}; };
+  std::optional<std::size_t> left;
+  what.on_done = [&](const auto& flaws) { left = flaws.value().size(); };
+  world.fabric().limit("newcomer", 100 << 10, 100 << 10);
+
+  const Hold mending = kit::copies::mend(world.loop(), newcomer.network, std::move(what));
+  world.run_for(25s);
+
+  EXPECT_EQ(left, 0);
 }
 
 TEST_F(Seeding, ALongSpoolIsReplayedInSlicesWhileNewRecordsAreSaved) {

@@ -62,6 +62,62 @@ TEST_F(LongReply, ArrivesWholeAndSoDoesTheNext) {
   EXPECT_EQ(ask().value().shards_size(), 9000);
 }
 
+/// A command on another machine, whose link carries 100 KiB a second.
+class SlowCommand : public ::testing::Test {
+ protected:
+  SlowCommand() { world.fabric.limit("home", 100 << 10, 100 << 10); }
+
+  void upload(std::size_t bytes) {
+    Request request;
+    request.mutable_upload()->set_bytes(std::string(bytes, 'u'));
+    command.peer.ask(request, [this](Result<Reply> reply) { got = std::move(reply); });
+  }
+
+  struct Command {
+    explicit Command(sim::Machine& machine) : peer(machine.loop(), machine.network(), {"a", 1}) {}
+    Peer peer;
+  };
+
+  sim::World world{1};
+  sim::Machine machine{world, "a"};
+  sim::Machine home{world, "home"};
+  Pair& node = machine.start<Pair>();
+  Command& command = home.start<Command>();
+  std::optional<Result<Reply>> got;
+};
+
+TEST_F(SlowCommand, ARequestAndItsReplyTakeTheirSizeOverTheRate) {
+  node.answer.set_message(std::string(2000 << 10, 'm'));
+
+  upload(4000 << 10);
+  world.clock.run_for(61s);
+
+  EXPECT_TRUE(got.value().has_value());
+}
+
+TEST_F(SlowCommand, ANodeThatFreezesInMidRequestIsGivenUpAsSoonAsEver) {
+  upload(4000 << 10);
+  world.clock.run_for(10s);
+  ASSERT_FALSE(got);
+
+  machine.loop().pause(1min);
+  world.clock.run_for(4010ms);
+
+  EXPECT_EQ(got.value().error().code, ETIMEDOUT);
+}
+
+TEST_F(SlowCommand, ASurveyWaitsForAnAnswerThatIsOnItsWay) {
+  Reply::OwnedShard& shard = *node.answer.add_shards();
+  shard.add_processes()->set_program(std::string(2000 << 10, 'p'));
+  Client client(home.loop(), home.network(), {{NodeId{0}, node.port->address()}}, 1, {});
+
+  Census census;
+  client.survey({}, [&](Census taken) { census = std::move(taken); });
+  world.clock.run_for(21s);
+
+  EXPECT_EQ(census.processes.size(), 1);
+}
+
 TEST(OtherRelease, ACommandLearnsThatWaitingWillNotHelp) {
   sim::World world{1};
   sim::Machine machine{world, "a"};

@@ -1,5 +1,6 @@
 #include "kit/copies/gathering.h"
 
+#include "io/progress.h"
 #include "kit/copies/seeding.h"
 #include "kit/sqlite/record.h"
 
@@ -12,18 +13,19 @@ class Gatherer {
  public:
   Gatherer(io::Loop& loop, io::Network& network, Gathering what)
       : loop_(loop), network_(network), what_(std::move(what)) {
-    timeout_ = loop_.after({}, [this] { ask_next_peer(); });
+    starting_ = loop_.after({}, [this] { ask_next_peer(); });
   }
 
  private:
   void ask_next_peer() {
     link_.reset();
-    timeout_ = {};
+    silence_.stop();
     if (what_.peers.empty()) return std::exchange(what_.on_done, nullptr)(std::move(records_));
     link_ = network_.dial(what_.peers.back(), service_name);
     what_.peers.pop_back();
     link_->start({.on_message = std::bind_front(&Gatherer::on_reply, this),
-                  .on_close = [this](const Error&) { pass_over_peer(); }});
+                  .on_close = [this](const Error&) { pass_over_peer(); },
+                  .on_progress = silence_.listener()});
     ask(what_.after);
   }
 
@@ -37,7 +39,7 @@ class Gatherer {
     request.set_volume(what_.volume.bytes());
     request.set_spooled_after(after);
     link_->send(request.SerializeAsString());
-    timeout_ = loop_.after(peer_patience, [this] { pass_over_peer(); });
+    silence_.start();
   }
 
   void on_reply(std::string_view bytes) {
@@ -55,8 +57,9 @@ class Gatherer {
   io::Network& network_;
   Gathering what_;
   SpooledRecords records_;
+  io::SilenceLimit silence_{loop_, peer_patience, [this] { pass_over_peer(); }};
   std::unique_ptr<io::Link> link_;
-  Hold timeout_;
+  Hold starting_;
 };
 
 }  // namespace

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "io/timer.h"
+#include "io/progress.h"
 #include "kit/copies/losses.h"
 #include "kit/copies/seeding.h"
 #include "kit/sqlite/object_checksums.h"
@@ -65,14 +65,15 @@ class Mender {
 
   void ask_next_peer() {
     link_.reset();
-    timeout_ = {};
+    silence_.stop();
     if (what_.flaws.empty()) return finish({});
     if (peers_.addresses.empty()) return end_round();
     asked_ = 0;
     link_ = network_.dial(peers_.addresses.back(), service_name);
     peers_.addresses.pop_back();
     link_->start({.on_message = std::bind_front(&Mender::on_reply, this),
-                  .on_close = [this](const Error&) { pass_over_peer(); }});
+                  .on_close = [this](const Error&) { pass_over_peer(); },
+                  .on_progress = silence_.listener()});
     ask();
   }
 
@@ -97,11 +98,11 @@ class Mender {
       block.set_offset(flaw.block.number * block_bytes);
     }
     link_->send(request.SerializeAsString());
-    timeout_ = loop_.after(peer_patience, [this] { pass_over_peer(); });
+    silence_.start();
   }
 
   void on_reply(std::string_view bytes) {
-    timeout_ = {};
+    silence_.stop();
     SeedReply reply;
     if (!reply.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
         std::cmp_not_equal(reply.reads_size(), wanted().size())) {
@@ -184,10 +185,10 @@ class Mender {
   std::vector<Losses> known_losses_;
   /// The blocks that some disk has failed to read in this round.
   std::set<Block> unread_;
+  io::SilenceLimit silence_{loop_, peer_patience, [this] { pass_over_peer(); }};
   std::unique_ptr<io::Link> link_;
   /// The present peer lacks so many of the first flaws.
   std::size_t asked_ = 0;
-  Hold timeout_;
   Lifetime this_peer_;
   std::unique_ptr<io::Worker> worker_;
   io::Timer next_round_{loop_, [this] { begin_round(); }};

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/back_off.h"
-#include "io/timer.h"
+#include "io/progress.h"
 #include "kit/copies/gathering.h"
 #include "kit/copies/mending.h"
 #include "kit/copies/transfer.h"
@@ -52,7 +52,9 @@ class SeedService {
     /// The worker's.
     std::shared_ptr<std::unique_ptr<SeedSource>> source =
         std::make_shared<std::unique_ptr<SeedSource>>();
-    Hold timeout;
+    /// It runs while the caller's next request is awaited.
+    std::optional<io::SilenceLimit> silence;
+    Hold pause;
     Lifetime lifetime;
   };
   using Place = std::list<Caller>::iterator;
@@ -61,13 +63,11 @@ class SeedService {
     if (!worker_) worker_ = loop_.make_worker("seed source", 1);
     const auto caller = callers_.emplace(callers_.end());
     caller->link = std::move(link);
+    caller->silence.emplace(loop_, sink_patience, [this, caller] { hang_up(caller); });
     caller->link->start({.on_message = std::bind_front(&SeedService::serve, this, caller),
-                         .on_close = [this, caller](const Error&) { hang_up(caller); }});
-    await(caller);
-  }
-
-  void await(Place caller) {
-    caller->timeout = loop_.after(sink_patience, [this, caller] { hang_up(caller); });
+                         .on_close = [this, caller](const Error&) { hang_up(caller); },
+                         .on_progress = caller->silence->listener()});
+    caller->silence->start();
   }
 
   void hang_up(Place caller) {
@@ -87,7 +87,8 @@ class SeedService {
   void work_on(Place caller, const SeedRequest& request, Instant patience_end) {
     // The reply, and whether it tells of damage. Empty if the request must wait for a flush.
     using Answer = std::optional<std::pair<std::string, bool>>;
-    caller->timeout = {};
+    caller->silence->stop();
+    caller->pause = {};
     worker_->compute(
         [source = caller->source, request, folder_of = folder_of_, volume = caller->volume,
          may_wait = loop_.now() < patience_end]() -> Answer {
@@ -119,14 +120,14 @@ class SeedService {
         },
         caller->lifetime.guard([this, caller, request, patience_end](const Answer& answer) {
           if (!answer) {
-            caller->timeout = loop_.after(spool_pause, [this, caller, request, patience_end] {
+            caller->pause = loop_.after(spool_pause, [this, caller, request, patience_end] {
               work_on(caller, request, patience_end);
             });
             return flush_(caller->volume);
           }
           const auto& [reply, is_damaged] = *answer;
           caller->link->send(reply);
-          await(caller);
+          caller->silence->start();
           if (is_damaged) flush_(caller->volume);
         }));
   }
@@ -168,7 +169,8 @@ class Fetcher {
   void dial() {
     link_ = network_.dial(source_, service_name);
     link_->start({.on_message = std::bind_front(&Fetcher::on_reply, this),
-                  .on_close = [this](const Error& error) { blame_source(error.message); }});
+                  .on_close = [this](const Error& error) { blame_source(error.message); },
+                  .on_progress = silence_.listener()});
     SeedRequest request;
     request.set_volume(what_.volume.bytes());
     request.set_index_min(what_.index_min);
@@ -179,12 +181,12 @@ class Fetcher {
   void ask(SeedRequest request) {
     request.set_skips_bad_pages(what_.skips_bad_pages);
     link_->send(request.SerializeAsString());
-    timeout_ = loop_.after(peer_patience, [this] { blame_source("it does not answer"); });
+    silence_.start();
   }
 
   // The folder is not touched until some source has a snapshot for it.
   void on_reply(std::string_view bytes) {
-    timeout_ = {};
+    silence_.stop();
     SeedReply reply;
     if (!parse(reply, bytes)) return blame_source("its reply makes no sense");
     if (reply.has_refusal())
@@ -214,7 +216,7 @@ class Fetcher {
 
   void give_up(const Error& trouble) {
     link_.reset();
-    timeout_ = {};
+    silence_.stop();
     this_try_.renew();
     worker_->run([this] { sink_.reset(); }, [] {});
     next_try_.set_after(untried_.empty() ? back_off(loop_.now() - began_, pause_min, pause_max)
@@ -231,8 +233,8 @@ class Fetcher {
   io::Address source_;
   /// As for Fetch::checks_source_first.
   bool is_checking_ = false;
+  io::SilenceLimit silence_{loop_, peer_patience, [this] { blame_source("it does not answer"); }};
   std::unique_ptr<io::Link> link_;
-  Hold timeout_;
   Lifetime this_try_;
   /// The worker's.
   std::unique_ptr<SeedSink> sink_;

@@ -187,7 +187,7 @@ Instant Timeouts::put_off_until(const Call& call, Instant due, Survey& survey) c
   if (server.may_have_restarted && now < news_due + news_wait_max) {
     return std::min(latest, news_due + news_wait_max);
   }
-  const bool has_spoken = channel.heard_at() > std::max(sent_at, call.count->started);
+  const bool has_spoken = channel.spoke_at() > std::max(sent_at, call.count->started);
   if (!is_replicated) {
     // Silence shows nothing until the server has been asked, and has had time to answer.
     const bool is_patient = !seeks_message(call) && !call.may_wait();

@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 
+#include "io/progress.h"
 #include "store/identity.h"
 #include "store/log/tap.h"
 #include "store/replica_table.h"
@@ -26,14 +27,17 @@ class Session {
  public:
   /// `end` destroys it.
   Session(const Parts& parts, std::unique_ptr<io::Link> link, const std::function<void()>& end)
-      : parts_(parts), link_(std::move(link)), idle_(parts.loop.after(idle_time_max, end)) {
+      : parts_(parts), idle_(parts.loop, idle_time_max, end), link_(std::move(link)) {
     const auto on_message = [this, end](std::string_view bytes) {
       BackupRequest request;
       if (!request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return end();
-      idle_ = parts_.loop.after(idle_time_max, end);
+      idle_.start();
       serve(request);
     };
-    link_->start({.on_message = on_message, .on_close = [end](const Error&) { end(); }});
+    link_->start({.on_message = on_message,
+                  .on_close = [end](const Error&) { end(); },
+                  .on_progress = idle_.listener()});
+    idle_.start();
   }
   ~Session() { end_hold(); }
 
@@ -156,11 +160,11 @@ class Session {
   }
 
   Parts parts_;
+  io::SilenceLimit idle_;
   std::unique_ptr<io::Link> link_;
   std::map<ShardId, std::shared_ptr<Tap>> taps_;
   /// Set from a HOLD until it is released or runs out.
   Hold holding_;
-  Hold idle_;
   Lifetime lifetime_;
 };
 

@@ -95,6 +95,7 @@ void Fetcher::ask(NodeId node, Source& source) {
       source.link->start({
           .on_message = [this, node](std::string_view message) { on_message(node, message); },
           .on_close = [this, node](const Error&) { reset(node); },
+          .on_progress = [&source](io::Progress) { source.idle = 0; },
       });
     }
     wire::BlobRequest request;

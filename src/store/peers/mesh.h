@@ -89,12 +89,13 @@ class Mesh {
   bool send_encoded(NodeId to, int field, auto encode) {
     Peer* peer = in_session(to);
     if (peer == nullptr) return false;
+    make_room(*peer);
     {
       protozero::pbf_writer packet(peer->outbox);
       const protozero::pbf_writer message(packet, field);
       encode(peer->outbox);
     }
-    on_queued(*peer);
+    make_due(*peer);
     return true;
   }
   void send_room(NodeId to, std::uint64_t bytes);
@@ -188,6 +189,7 @@ class Mesh {
   void expire_handshakes();
   void adopt(Moment opened, const wire::Hello& hello);
   void on_message(Moment opened, std::string_view message);
+  void on_progress(Moment opened);
   Result<> on_packet(Peer& peer, std::string_view packet);
   void on_close(Moment opened, const Error& error);
   void hang_up(Peer& peer);
@@ -201,7 +203,7 @@ class Mesh {
   void act_on(const liveness::Detector::Finding& finding);
   void tend(Peer& peer);
   void send(NodeId to, int field, const google::protobuf::MessageLite& message);
-  void on_queued(Peer& peer);
+  void make_room(Peer& peer);
   void make_due(Peer& peer);
 
   io::Loop& loop_;

@@ -30,6 +30,7 @@ class World {
 
   io::Loop& loop() { return loop_; }
   io::Network& network() { return network_; }
+  sim::Fabric& fabric() { return fabric_; }
   void run_for(Duration duration) { clock_.run_for(duration); }
   bool run_until(const std::function<bool()>& done) { return clock_.run_until(done, 1min); }
   void step_wall_time(Duration step) { loop_.step_wall_time(step); }
