@@ -75,6 +75,7 @@ class Channel {
   [[nodiscard]] Instant restarted_at() const { return restarted_at_; }
   [[nodiscard]] Instant rebuilt_at() const;
   [[nodiscard]] Instant served_at() const { return served_at_; }
+  [[nodiscard]] Duration transfer_time() const { return transfer_time_; }
   [[nodiscard]] Instant refused_at() const { return refused_at_; }
   [[nodiscard]] bool is_down() const;
   [[nodiscard]] Instant down_since() const { return down_since_; }
@@ -200,6 +201,7 @@ class Channel {
   Instant scouted_at_;
   /// When a long message last moved, to or from the server's process.
   Instant progressed_at_;
+  Duration transfer_time_{};
   Instant refused_at_;
   Instant lost_at_;
   Instant down_since_;

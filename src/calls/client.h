@@ -69,6 +69,8 @@ class Client {
     /// When it last got through some of this node's calls, which are all for `volume`, or through
     /// others' ahead of them. It takes them in turn, so until then the rest were queueing.
     Instant served_at;
+    /// For how long in all long messages have been crossing a slow link, to it or from it.
+    Duration transfer_time{};
     /// When this incarnation last turned the connection away, as it does with a full disk. A call
     /// that was waiting then waits for the server, whatever else it gets through.
     Instant refused_at;

@@ -69,6 +69,7 @@ class ChannelClient final : public Client {
             .is_retired = is_retired,
             .rebuilt_at = std::max(starting_until, channel.rebuilt_at()),
             .served_at = channel.served_at(),
+            .transfer_time = channel.transfer_time(),
             .refused_at = channel.refused_at(),
             .volume = channel.volume(),
             .trouble = std::move(trouble),

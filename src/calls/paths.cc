@@ -28,8 +28,14 @@ constexpr std::size_t relays_per_trial = 2;
 constexpr Duration direct_period = 2s;
 constexpr int direct_answers_needed = 2;
 constexpr Duration idle_time_max = 1min;
+/// It fills a jumbo frame.
+constexpr std::size_t padding_bytes = 9000;
 
 }  // namespace
+
+Instant Paths::Host::answered_at() const {
+  return owed_ == Owed::message ? heard_at_ : owed_ == Owed::greeting ? greeted_at_ : passed_at_;
+}
 
 void Paths::set_nodes(const std::string& own_rack, const std::vector<Node>& nodes) {
   std::map<std::string, std::vector<io::Address>> racks;
@@ -57,7 +63,7 @@ std::unique_ptr<io::Link> Paths::dial_by(const std::optional<io::Address>& relay
   return tunnels_.dial(std::move(tunnel), service_name);
 }
 
-// A server refuses a ping that has no hello before it, so a probe can have no effect there.
+// A server refuses a probe, which so can have no effect there.
 std::unique_ptr<io::Link> Paths::probe(const std::optional<io::Address>& relay,
                                        const Server& server, bool trusts_refusal,
                                        const std::function<void(bool)>& on_end) {
@@ -68,20 +74,22 @@ std::unique_ptr<io::Link> Paths::probe(const std::optional<io::Address>& relay,
                      on_end(is_direct && !is_silence(error) &&
                             (trusts_refusal || !is_refusal(error)));
                    }});
-  link->send({});
+  ToServer message;
+  message.set_padding(std::string(padding_bytes, ' '));
+  link->send(message.SerializeAsString());
   return link;
 }
 
-void Paths::doubt(const Server& server, bool is_connected) {
+void Paths::doubt(const Server& server, Owed owed) {
   if (racks_.empty()) return;
   Host& host = to(server.address.host);
   host.doubted_at_ = loop_.now();
   if (host.answered_at() >= host.doubted_since_) host.silent_.clear();
   if (host.silent_.empty()) {
     host.doubted_since_ = host.doubted_at_;
-    host.owes_greeting_ = false;
+    host.owed_ = Owed::message;
   }
-  if (!is_connected && !host.relay_) host.owes_greeting_ = true;
+  if (!host.relay_) host.owed_ = std::max(host.owed_, owed);
   const auto known = std::ranges::find(host.silent_, server.name, &Server::name);
   (known == host.silent_.end() ? host.silent_.emplace_back() : *known) = server;
   if (std::ranges::count(troubled_, &host) == 0) troubled_.push_back(&host);
@@ -193,7 +201,7 @@ void Paths::change(Host& host, const Server& server, std::optional<io::Address> 
     spdlog::warn("{} does not answer, so calls to it go through {}", server.address.host,
                  relay->text());
     host.heard_at_ = loop_.now();
-    host.owes_greeting_ = false;
+    host.owed_ = Owed::message;
     host.silent_.clear();
   } else {
     spdlog::info("calls to {} go directly again", server.address.host);

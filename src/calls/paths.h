@@ -28,7 +28,8 @@ namespace perdure::calls {
 ///
 /// A host that owes an answer and is silent, or keeps refusing, gets a *trial*: one of its servers
 /// is dialled directly and through two relays. A relay is used only if it answers well before the
-/// direct dial. One trial starts each second, and more only after one has found a relay. So a dead
+/// direct dial. Each dial sends a full packet and gets one back, since a path may lose only those.
+/// One trial starts each second, and more only after one has found a relay. So a dead
 /// rack costs a node three dials a second, however many hosts and servers it has.
 class Paths {
  public:
@@ -43,6 +44,15 @@ class Paths {
     bool operator==(const Server&) const = default;
   };
 
+  /// What would settle a doubt. Each is harder to come by than the one before.
+  enum class Owed : std::uint8_t {
+    message,
+    /// A firewall may bar new links and let the old ones go on.
+    greeting,
+    /// A link has stalled, and short messages may well pass on others.
+    full_packet,
+  };
+
   /// It lasts as long as the Paths.
   class Host {
    public:
@@ -50,18 +60,20 @@ class Paths {
     void on_heard(Instant now) { heard_at_ = now; }
     /// Also call this for a link's first.
     void on_greeted(Instant now) { greeted_at_ = now; }
+    /// Call it when a long message moves, or a link that had stalled.
+    void on_passed(Instant now) { heard_at_ = passed_at_ = now; }
     [[nodiscard]] const std::optional<io::Address>& relay() const { return relay_; }
 
    private:
     friend class Paths;
 
-    /// A firewall may bar new links and let the old ones go on, so those settle no doubt of a dial.
-    [[nodiscard]] Instant answered_at() const { return owes_greeting_ ? greeted_at_ : heard_at_; }
+    [[nodiscard]] Instant answered_at() const;
 
     Instant heard_at_;
     Instant greeted_at_;
-    /// One of its `silent_` servers has not answered a direct dial.
-    bool owes_greeting_ = false;
+    Instant passed_at_;
+    /// The most that any of its `silent_` servers owes on the direct path.
+    Owed owed_ = Owed::message;
     std::optional<io::Address> relay_;
     /// Since when it has owed an answer, and when that was last said. They count while it has
     /// `silent_` servers.
@@ -102,7 +114,7 @@ class Paths {
   /// To its calls service, by the present path.
   [[nodiscard]] std::unique_ptr<io::Link> dial(const Server& server);
   /// It should answer at once. Say so again each second for as long as it does not.
-  void doubt(const Server& server, bool is_connected);
+  void doubt(const Server& server, Owed owed);
 
   [[nodiscard]] std::size_t relayed_hosts() const;
   [[nodiscard]] io::Tunnels& tunnels() const { return tunnels_; }

@@ -129,8 +129,10 @@ CallId Upstream::send(HandleId handle, std::uint64_t sequence, const Capability*
   }
   last_call_ = last_call_.next();
   calls_.emplace_hint(calls_.end(), last_call_, std::move(done));
-  if (!calls::may_wait(operation)) sent_at_.emplace_hint(sent_at_.end(), last_call_, loop_.now());
-  if (!timer_.is_set()) timer_.set_after(look_period, look_period);
+  if (!timer_.is_set()) look_later();
+  if (!calls::may_wait(operation)) {
+    sent_at_.emplace_hint(sent_at_.end(), last_call_, loop_.now() - transfer_time_);
+  }
   auto request = std::make_shared<calls::Request>();
   request->set_process(caller_.process.bytes());
   request->set_handle(handle.value());
@@ -149,11 +151,15 @@ void Upstream::on_outcome(CallId call, Outcome outcome) {
   calls_.extract(call).mapped()(calls::unless_refused(std::move(outcome)));
 }
 
+void Upstream::look_later() {
+  transfer_time_ = client_.state_of(server_).transfer_time;
+  timer_.set_after(look_period, look_period);
+}
+
 void Upstream::look_for_delay() {
   if (sent_at_.empty()) return;
-  if (loop_.now() - sent_at_.begin()->second < patience) {
-    return timer_.set_after(look_period, look_period);
-  }
+  look_later();
+  if (loop_.now() - transfer_time_ - sent_at_.begin()->second < patience) return;
   const std::string trouble = client_.state_of(server_).trouble;
   spdlog::warn("{} has not answered: {}", server_,
                trouble.empty() ? "it is slow or full" : trouble);

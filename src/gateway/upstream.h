@@ -52,6 +52,7 @@ class Upstream : public std::enable_shared_from_this<Upstream> {
   CallId send(HandleId handle, std::uint64_t sequence, const calls::Capability* on,
               calls::Operation operation, Done done);
   void on_outcome(CallId call, calls::Outcome outcome);
+  void look_later();
   void look_for_delay();
   void give_up(const std::string& reason);
   void end_process();
@@ -74,8 +75,10 @@ class Upstream : public std::enable_shared_from_this<Upstream> {
   std::vector<HandleId> spare_handles_;
   CallId last_call_;
   std::map<CallId, Done> calls_;
-  /// When each of those that cannot wait was sent.
+  /// When each of those that cannot wait was sent, less the `transfer_time_` of then.
   std::map<CallId, Instant> sent_at_;
+  /// As in calls::Client::ServerState, at the last look. It does not count against the server.
+  Duration transfer_time_{};
   io::Timer timer_;
 };
 

@@ -1,15 +1,16 @@
 #include "net/socket.h"
 
 #include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/ip.h>
-#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
 #include <array>
 #include <cstring>
 #include <limits>
+#include <utility>
 
 #include "base/invariant.h"
 
@@ -20,6 +21,8 @@ namespace {
 constexpr int silence_ms_max = 30'000;
 constexpr int first_probe_s = 15;
 constexpr int probe_gap_s = 5;
+/// The header that names it has a shorter tcp_info.
+constexpr std::uint8_t tcp_established = 1;
 
 sockaddr* raw(Endpoint& endpoint) { return reinterpret_cast<sockaddr*>(&endpoint.address); }
 
@@ -112,6 +115,14 @@ bool review_silence_limit(int socket) {
   return waiting > 0;
 }
 
+bool PacketWatch::finds_silence(int socket) {
+  const tcp_info info = info_of(socket);
+  const bool is_quiet = std::exchange(packets_, info.tcpi_segs_in) == info.tcpi_segs_in;
+  // The count stays at 0 where the kernel keeps none.
+  quiet_reviews_ = is_quiet && packets_ > 0 ? quiet_reviews_ + 1 : 0;
+  return quiet_reviews_ * silence_review_period >= silence_ms_max * 1ms;
+}
+
 void let_last_bytes_leave(int socket) {
   limit_silence(socket, silence_ms_max);
   const tcp_info info = info_of(socket);
@@ -120,7 +131,7 @@ void let_last_bytes_leave(int socket) {
 
 Duration unacknowledged_for(const Fd& socket) {
   const tcp_info info = info_of(socket.get());
-  if (info.tcpi_state != TCP_ESTABLISHED) return Duration::max();
+  if (info.tcpi_state != tcp_established) return Duration::max();
   // A peer that reads nothing is sent only probes of its window, of which one may be on its way.
   const bool owes = info.tcpi_unacked > 0 || info.tcpi_probes > 1;
   return owes ? 1ms * info.tcpi_last_ack_recv : Duration{};

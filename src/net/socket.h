@@ -36,6 +36,18 @@ void let_last_bytes_leave(int socket);
 inline constexpr Duration silence_review_period = 10s;
 bool review_silence_limit(int socket);
 
+/// With the limit lifted, Linux probes the peer as seldom as every two minutes. But a peer that is
+/// Perdure's sends keep-alive probes of its own, so one that sends no packet at all has died.
+class PacketWatch {
+ public:
+  /// Call it with each review. True once it has counted no packet for 30 s.
+  [[nodiscard]] bool finds_silence(int socket);
+
+ private:
+  std::uint32_t packets_ = 0;
+  int quiet_reviews_ = 0;
+};
+
 /// As in io::Link. The socket may be closed.
 [[nodiscard]] Duration unacknowledged_for(const Fd& socket);
 

@@ -15,6 +15,7 @@ constexpr Duration first_retry = 200ms;
 /// A sender gives up after about a minute. One that is gone gives up much sooner.
 constexpr Duration retry_max = 30s;
 constexpr Duration orphan_retry_max = 1s;
+constexpr std::size_t packet_bytes = 1400;
 /// On a limited route, connections take turns with this much.
 constexpr std::size_t turn_bytes = 4 << 10;
 /// On such a route, the kernel sends no more than this for a link that has been closed.
@@ -183,7 +184,11 @@ void Fabric::End::carry() {
       stall != fabric.stalls_.end() && stall->second > fabric.clock_.now()) {
     return carry_later(stall->second - fabric.clock_.now());
   }
-  if (fabric.is_open(route)) {
+  const auto is_too_large = [this] {
+    return !in_flight.empty() && in_flight.front().bytes.size() > packet_bytes &&
+           fabric.narrows_.contains(route);
+  };
+  if (fabric.is_open(route) && !is_too_large()) {
     retry = first_retry;
     const bool has_moved = crossing_bytes > 0;
     const bool was_partial = crossed_bytes > 0;
@@ -191,6 +196,7 @@ void Fabric::End::carry() {
     for (; !in_flight.empty(); in_flight.pop_front()) {
       const Duration wait = in_flight.front().arrival - fabric.clock_.now();
       if (wait > Duration{}) return carry_later(wait);
+      if (is_too_large()) return carry_later({});
       const std::size_t size = in_flight.front().bytes.size();
       const auto far = other_end.lock();
       if (crossed_bytes < size && fabric.is_limited(route)) {
@@ -339,6 +345,7 @@ void Fabric::heal() {
   receiving_.clear();
   delays_.clear();
   cuts_.clear();
+  narrows_.clear();
   refusals_.clear();
   isolated_.clear();
 }

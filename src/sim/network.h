@@ -30,6 +30,8 @@ class Fabric {
   /// What a host's link to the others carries each way, in bytes a second, until `heal`. Its
   /// connections share that evenly. 0 is no limit.
   void limit(const std::string& host, std::uint64_t sends, std::uint64_t receives);
+  /// Stops only the messages that would fill a packet, and so all behind them on their links.
+  void narrow(const std::string& from, const std::string& to) { narrows_.emplace(from, to); }
   void isolate(const std::string& host) { isolated_.insert(host); }
   void heal();
   void set_power(const std::string& host, bool on);
@@ -76,6 +78,7 @@ class Fabric {
   std::map<std::string, Wire> receiving_;
   std::set<Route> cuts_;
   std::set<Route> refusals_;
+  std::set<Route> narrows_;
   std::set<std::string> isolated_;
   std::set<std::string> unpowered_;
   std::map<std::string, Instant> stalls_;

@@ -39,8 +39,9 @@ class Caller final : private calls::Sender {
 
   void call(const std::string& server = server_name, std::string_view argument = {}) {
     if (auto& route = servers_[server].route; !route) route.emplace(gate_.make_route(server));
-    process::Call& call = table_.add(table_.prepare(
-        process::SavedCall::SERVER, server, calls::make_operation(PERDURE_OP_ATTACH, {}, {argument})));
+    process::Call& call =
+        table_.add(table_.prepare(process::SavedCall::SERVER, server,
+                                  calls::make_operation(PERDURE_OP_ATTACH, {}, {argument})));
     call.allowance = allowance;
     gate_.admit(call, *call.server->route, {});
     timeouts_.start(call, {});

@@ -163,7 +163,8 @@ TEST(SlowLink, LargeCallsEndInTheirTimeAndNoneBehindThemTimesOut) {
         site.world.clock.run_for(5s);
       }
       site.world.fabric.limit(site.server.machine.host(), rate, rate);
-      for (int i = 0; i < 8; ++i) site.caller->call(server_name, std::string(large_call_bytes, 'a'));
+      for (int i = 0; i < 8; ++i)
+        site.caller->call(server_name, std::string(large_call_bytes, 'a'));
       site.call_for(1s);
 
       site.world.clock.run_for(8 * large_call_bytes / rate * 1100ms);

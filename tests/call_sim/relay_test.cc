@@ -101,6 +101,29 @@ TEST(Relay, CallsGoRoundACutWithNoTimeoutAndReturnOnceItHasHealed) {
   }
 }
 
+TEST(Relay, SoTheyDoRoundAPathThatLosesOnlyLargePackets) {
+  for (int seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Site site(seed);
+    const std::string& host = site.server.machine.host();
+    seed % 2 == 0 ? site.world.fabric.narrow("node-0", host)
+                  : site.world.fabric.narrow(host, "node-0");
+    // Enough that their answers fill a packet too.
+    for (int call = 0; call < 100; ++call) site.caller().call(server_name, std::string(100, 'a'));
+
+    site.call_beside_a_neighbour_for(10s);
+    EXPECT_EQ(site.caller().waiting(), 0);
+    for (int step = 0; step < 200; ++step) {
+      site.call_for(50ms);
+      ASSERT_TRUE(site.is_relayed());
+    }
+
+    site.world.fabric.heal();
+    site.call_for(7s);
+    EXPECT_FALSE(site.is_relayed());
+  }
+}
+
 TEST(Relay, SoTheyDoRoundAFirewallThatRefusesThem) {
   for (int seed = 1; seed <= 12; ++seed) {
     SCOPED_TRACE(seed);
@@ -240,7 +263,8 @@ class Doubter final : public io::Network {
   void doubt_all() {
     for (int i = 0; i < hosts * servers_per_host; ++i) {
       const io::Address address{fmt::format("host-{}", i % hosts), static_cast<std::uint16_t>(i)};
-      if (!paths.to(address.host).relay()) paths.doubt({std::to_string(i), address}, false);
+      if (!paths.to(address.host).relay())
+        paths.doubt({std::to_string(i), address}, calls::Paths::Owed::greeting);
     }
   }
 

@@ -7,6 +7,7 @@
 #include "kit/copies/mending.h"
 #include "kit/copies/transfer.h"
 #include "kit/core/identity.h"
+#include "kit/sqlite/object_checksums.h"
 #include "tests/copies/writer.h"
 
 namespace perdure::testing {
@@ -228,7 +229,9 @@ TEST_F(Seeding, ASourceKeepsTheLocksOfItsOpenDatabase) {
   deliver(newcomer);
   const Fd file = open_file(kit::copies::Folder(standby.folder).database(), O_RDWR).value();
   const auto is_locked = [&] {
-    struct flock lock{.l_type = F_WRLCK};
+    struct flock lock {
+      .l_type = F_WRLCK
+    };
     return ::fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
   };
   ASSERT_TRUE(is_locked());

@@ -1,1 +1,1 @@
-perdure_tests(gateway DEPENDS perdure::gateway perdure::sim)
+perdure_tests(gateway DEPENDS perdure::gateway kit_test_support)

@@ -61,7 +61,9 @@ class SlowLink : public ::testing::TestWithParam<bool> {
 
   End& dial() {
     Network& network = GetParam() ? caller.multiplexer : *caller.network;
-    return caller.ends.emplace_back(network.dial({"far", 1}, "talk/1"));
+    End& end = caller.ends.emplace_back(network.dial({"far", 1}, "talk/1"));
+    world.clock.run_for(10ms);
+    return end;
   }
 
   sim::World world{1};

@@ -92,6 +92,19 @@ TEST_F(DialledSocket, HasNoTimeLimitOnlyWhileBytesWaitForAPeerThatAnswers) {
   EXPECT_EQ(limit_ms(), 30'000);
 }
 
+TEST_F(DialledSocket, IsFoundSilentAfterThreeReviewsInARowWithNoPacket) {
+  PacketWatch watch;
+  for (int round = 0; round < 2; ++round) {
+    for (int review = 0; review < 3; ++review) EXPECT_FALSE(watch.finds_silence(caller.get()));
+    ASSERT_EQ(::write(callee.get(), "a", 1), 1);
+    await(caller, POLLIN);
+    ASSERT_EQ(::read(caller.get(), bytes.data(), 1), 1);
+  }
+  for (int review = 0; review < 3; ++review) EXPECT_FALSE(watch.finds_silence(caller.get()));
+
+  EXPECT_TRUE(watch.finds_silence(caller.get()));
+}
+
 TEST_F(DialledSocket, OtherwiseEndsInOrder) {
   let_last_bytes_leave(caller.get());
   caller = {};
