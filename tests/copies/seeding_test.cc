@@ -229,9 +229,7 @@ TEST_F(Seeding, ASourceKeepsTheLocksOfItsOpenDatabase) {
   deliver(newcomer);
   const Fd file = open_file(kit::copies::Folder(standby.folder).database(), O_RDWR).value();
   const auto is_locked = [&] {
-    struct flock lock {
-      .l_type = F_WRLCK
-    };
+    struct flock lock{.l_type = F_WRLCK};
     return ::fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
   };
   ASSERT_TRUE(is_locked());
