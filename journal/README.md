@@ -104,6 +104,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [A blocking call in one trip](one-trip-calls.md)
 - [Where a replicated call's time goes](call-path.md)
 - [Calls go round a cut between two racks](relay.md)
+- [Measuring silence in bytes](silence-in-bytes.md)
 - [Transport to servers](transport.md)
 - [Where calls wait behind a blocking dequeue](waiting-calls.md)
 
