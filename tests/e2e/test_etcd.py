@@ -3,6 +3,7 @@
 import re
 import shutil
 import socket
+import time
 
 import pytest
 from conftest import eventually
@@ -308,3 +309,17 @@ def test_a_release_of_etcd_with_no_experimental_options_is_given_none(empty_site
     empty_site.run("up", "--nodes", 3, *NO_SERVERS, env=with_etcd_as(empty_site, script))
 
     await_one_cluster(empty_site)
+
+
+def test_status_blames_only_the_dead_member_while_the_others_elect_a_leader(site):
+    """Only an election that outlasts the 2 s for which it waits may pass for more."""
+    def etcd_problems():
+        return {problem["problem"]: problem["parts"] for problem in site.json("status")["problems"]
+                if problem["problem"].startswith("etcd")}
+
+    for member in (name for name in site.parts() if name.startswith("etcd")):
+        eventually(lambda: not etcd_problems(), "every member to serve")
+        site.kill(member)
+        asked = time.monotonic()
+        assert etcd_problems() == {"etcd-down": [member]} or time.monotonic() - asked >= 2
+        site.run("up")

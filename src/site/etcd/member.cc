@@ -253,7 +253,13 @@ Voters find_voters(const Context& context) {
 }
 
 void check_health(control::Gateway& gateway, control::Done<std::string> done) {
-  gateway.request("/v3/kv/range", R"({"key": "AA=="})", std::move(done));
+  gateway.request("/v3/kv/range", R"({"key": "AA=="})",
+                  [&gateway, done = std::move(done)](Result<std::string> reply) mutable {
+                    // An election fails the reads that have waited for it.
+                    if (!reply && reply.error().message.contains("leader changed"))
+                      return check_health(gateway, std::move(done));
+                    done(std::move(reply));
+                  });
 }
 
 Error become_etcd(const PartContext& context) {

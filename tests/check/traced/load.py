@@ -40,9 +40,12 @@ class SiteLoad:
 
     def look_at_health(self, dead):
         """A node that was asked to retire, and is listed as retired, is no problem when dead. A
-        replicated server does not stay dead."""
+        replicated server does not stay dead, nor does a member of etcd that was being restarted for
+        a new key."""
         dead = [part for part in dead if not (self.world.is_replicated and part in SERVERS)]
-        status = self.world.json("status")
+        status, pids = self.world.json("status"), self.world.pids()
+        dead = [part for part in dead if not (
+            part.startswith("etcd") and pids[part] not in (None, self.world.killed[part]))]
         retired = [part["name"] for part in status["parts"]
                    if part["retired"] and part["name"] == self.retiring]
         self.record["health"].append({"dead": dead, "named": retired + [
