@@ -26,7 +26,7 @@ On [a disk in memory](tests-apart.md), a crash hardly ever fell between a write 
 | `dm-delay`, or a cgroup's limit | This kernel has no device mapper, and a cgroup does not limit flushes |
 | A preloaded library that sleeps in `fsync` | Not built. It misses writes that are submitted with AIO |
 
-With 1 ms, all 252 tests of the 17 chosen files passed. But one wait of a SQLite test then used half of its 120 s, so the delay is 0.5 ms. That is still about three times what this machine's disk takes.
+With 1 ms, all 252 tests of the 17 chosen files passed. But one wait of a SQLite test then used half of its 120 s, so the delay is 0.5 ms.
 
 ## The lab's excuses
 

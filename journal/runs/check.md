@@ -275,7 +275,8 @@ A later whole run of 0.4.0, with seed 70311 on an idle machine, lost and repeate
 |---|---|---|
 | `refusals`, in this run and in 895574 | The check's. SQLite retries a failed open for reading only, and says "unable to open database file". The client now sees the errno of the first try, and in `full_all_nodes@primary` that was `ENOSPC` | It records that errno, which must be one that is allowed |
 | `failover`, in 895574 | The check's, as its record showed | The primary and the standby come from one `status` |
-| `ended` in 895574, and `rollouts` in this run | `ps` leaves out a shard that is between owners, and says so in `shards_missing`. Both judges ignored that. We infer that it was the cause | They wait for a whole listing, and record each partial one. A process that is missing from a whole one is still reported |
+| `ended` in 895574, and `rollouts` in this run | `ps` leaves out a shard that is between owners, and says so in `shards_missing`. Both judges ignored that. In 7,300 listings amid crashes and hand-backs, 850 lacked a process, and each of those said so. So we infer that this was the cause | They wait for a whole listing, and record each partial one. A process that is missing from a whole one is still reported |
+| `status-true` | [Both the check's and the product's](../bugs/status-blamed-etcd-during-an-election.md) | A member of etcd that its keeper has restarted is not dead |
 
 These make it stricter:
 
