@@ -50,9 +50,9 @@ class AbsentPages {
   /// The blob's live pages are all in anonymous memory.
   void leave_out(const SavedBlob& blob);
   /// Comes before any page is written there, since a huge page would fill its neighbours too.
-  Result<> guard(Range anonymous);
-  /// These are guarded already.
-  void inherit(const Ranges& guarded);
+  /// `earlier` are guarded already. Each region is left with one guard at most, since a guard cuts
+  /// the host's mapping in three.
+  Result<> guard(std::span<const Range> anonymous, const Ranges& earlier);
   /// Puts pages that are not absent into tracked anonymous memory.
   Result<> install(Range range, const char* bytes) const;
   /// It keeps those to the absent pages. They are in the order of their pages.

@@ -413,6 +413,26 @@ TEST_F(SleepTest, APageDiscardedSinceTheSaveDoesNotComeBack) {
   EXPECT_EQ(load(page(5)), 0);
 }
 
+TEST_F(SleepTest, SleepsThatGiveUpOtherPagesEachTimeTakeNoMoreOfTheHostsMappings) {
+  constexpr std::uint64_t rounds = 8;
+  const Address buffer = map_pages(2 * rounds + 3);
+  must(memory().protect(buffer, page_bytes, PROT_NONE));
+  must(memory().protect(buffer + (2 * rounds + 2) * page_bytes, page_bytes, PROT_NONE));
+  std::vector<std::ptrdiff_t> counts;
+  for (std::uint64_t round = 1; round <= rounds; ++round) {
+    const Address used = buffer + 2 * round * page_bytes;
+    must(memory().write_value(used, round));
+    checkpoint();
+    sleep();
+    counts.push_back(
+        std::ranges::count(must(read_file(fmt::format("/proc/{}/maps", space->host_pid()))), '\n'));
+    EXPECT_EQ(load(used), round);
+    must(memory().discard(used, page_bytes));
+  }
+
+  EXPECT_THAT(counts, ::testing::Each(::testing::Le(counts.front())));
+}
+
 TEST_F(SleepTest, MemoryStaysRightThroughManySleepsChangesAndRestores) {
   const Address extra = map_pages(heap_pages);
   must(memory().write(extra, std::string(heap_bytes, 'x')));

@@ -282,8 +282,7 @@ Result<> PageKeeper::begin_paging(const std::set<const image::SavedBlob*>& blobs
     paging_ = {};
     absent_ = absent;
     pager_ = &pager;
-    for (const Range& range : anonymous_ranges(map_)) TRY(absent_->guard(range));
-    absent_->inherit(guarded);
+    TRY(absent_->guard(anonymous_ranges(map_), guarded));
     TRY(host_.lazy_mappings().share_faults_with(absent_));
     paging_ = TRY(pager.serve(absent_));
     return {};
