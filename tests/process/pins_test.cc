@@ -61,6 +61,24 @@ TEST(Pins, ALibraryThatManyRestoresMapIsReadWholeAndTheFirstKeepTheirLazyCopy) {
   EXPECT_EQ(held.back()->read(file.size() - 1, 9), "x");
 }
 
+TEST(Pins, ALazyLibraryCanBePutIntoAShardWhileTheNodeHasItsBlobs) {
+  testing::MemoryShard store;
+  const FileId id = FileId::random();
+  FileRef file;
+  file.set_id(id.bytes());
+  file.set_size(lazy_library_bytes_min);
+  for (const BlobId chunk : chunks_of(file)) store.blobs[chunk].assign(file_chunk_bytes, 'x');
+  const auto pager = image::Pager::create(nullptr).value();
+  image::LazyFile::Pool pool(*pager);
+  Pins pins(store, &pool);
+  const auto restored = pins.load({&file, 1}, true).value().at(0);
+  ASSERT_TRUE(restored->lazy);
+
+  EXPECT_EQ(pins.find_whole(id, file.size()), restored);
+  store.blobs.erase(chunks_of(file).back());
+  EXPECT_EQ(pins.find_whole(id, file.size()), nullptr);
+}
+
 TEST(Pins, ThreadsThatLoadTheSameFilesAllFailOnAMissingBlobOrGetOneCopyOfEach) {
   testing::MemoryShard store;
   std::vector<FileRef> files(12);
@@ -92,6 +110,21 @@ TEST(Pins, ThreadsThatLoadTheSameFilesAllFailOnAMissingBlobOrGetOneCopyOfEach) {
       EXPECT_EQ(pin->read(file_chunk_bytes, 99), pin->id.bytes());
     }
   }
+}
+
+TEST(SealedFile, AFullPoolRefusesAnotherBeforeItTakesTheNodesLastDescriptors) {
+  const auto pool = std::make_shared<SealedFile::Pool>(8, 5);
+  const auto make = [&] { return SealedFile::seal(pool, make_memfd().value(), 0); };
+  std::vector<std::unique_ptr<SealedFile>> files(15);
+  for (auto& file : files) file = make().value();
+
+  const auto refused = make();
+
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, ENFILE);
+  for (const auto& file : files) EXPECT_TRUE(file->open());
+  files.pop_back();
+  EXPECT_TRUE(make());
 }
 
 TEST(SealedFile, OneThatHasGivenUpItsDescriptorKeepsItsBytesAndAnyLoan) {

@@ -12,8 +12,9 @@
 namespace perdure::process {
 namespace {
 
-/// Half of what Linux allows a process by default.
-constexpr std::size_t mapped_max = 32'000;
+/// Each process is assured of a few files however full the pool is, and a restore needs all of its
+/// own. Those may take so much more, since the node needs the rest for its logs and connections.
+constexpr std::size_t overdraft_divisor = 4;
 constexpr std::uint64_t quickly_freed_bytes_max = 16 << 20;
 
 }  // namespace
@@ -26,7 +27,7 @@ Result<Fd> make_memfd() {
 
 std::size_t SealedFile::Pool::files_left() {
   const std::scoped_lock lock(mutex_);
-  const std::size_t all = open_max_ + mapped_max;
+  const std::size_t all = open_max_ + mapped_max_;
   return all - std::min(all, open_.size() + mapped_count_);
 }
 
@@ -34,6 +35,14 @@ Result<std::unique_ptr<SealedFile>> SealedFile::seal(std::shared_ptr<Pool> pool,
                                                      std::uint64_t size) {
   std::unique_ptr<SealedFile> file(new SealedFile(std::move(pool), size));
   const std::scoped_lock lock(file->pool_->mutex_);
+  const Pool& all = *file->pool_;
+  const std::size_t files_max = all.open_max_ + all.open_max_ / overdraft_divisor + all.mapped_max_;
+  if (all.open_.size() + all.mapped_count_ >= files_max) {
+    return fail(ENFILE,
+                "its node holds {} host files, and can spare no more descriptors. Raise the node's "
+                "limit on open files, or use --bundle or --mount",
+                files_max);
+  }
   TRY(file->adopt(std::move(fd)));
   return file;
 }
@@ -83,7 +92,7 @@ Result<> SealedFile::adopt(Fd fd) {
 }
 
 bool SealedFile::close() {
-  if (pool_->mapped_count_ == mapped_max) return false;
+  if (pool_->mapped_count_ == pool_->mapped_max_) return false;
   const std::size_t length = std::max<std::uint64_t>(size_, 1);
   void* bytes = ::mmap(nullptr, length, PROT_READ, MAP_PRIVATE, fd_->get(), 0);
   if (bytes == MAP_FAILED) return false;

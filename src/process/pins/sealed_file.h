@@ -20,7 +20,9 @@ class SealedFile {
   /// What the files of one node share.
   class Pool {
    public:
-    explicit Pool(std::size_t open_max) : open_max_(open_max) {}
+    /// The default is half of the mappings that Linux allows a process.
+    explicit Pool(std::size_t open_max, std::size_t mapped_max = 32'000)
+        : open_max_(open_max), mapped_max_(mapped_max) {}
 
     [[nodiscard]] std::size_t open_max() const { return open_max_; }
     /// How many more files it can take without going over that.
@@ -30,13 +32,14 @@ class SealedFile {
     friend SealedFile;
 
     std::size_t open_max_;
+    std::size_t mapped_max_;
     std::mutex mutex_;
     /// The least recently used is first.
     std::list<SealedFile*> open_;
     std::size_t mapped_count_ = 0;
   };
 
-  /// Takes a filled memfd.
+  /// Takes a filled memfd. ENFILE if the pool has gone over its `open_max` by a quarter.
   static Result<std::unique_ptr<SealedFile>> seal(std::shared_ptr<Pool> pool, Fd fd,
                                                   std::uint64_t size);
   SealedFile(const SealedFile&) = delete;
