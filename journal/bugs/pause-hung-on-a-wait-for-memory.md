@@ -10,7 +10,6 @@
 
 **Test.** `test_one_that_waits_for_memory_to_replay_its_log_can_be_paused` and `process-that-waits-for-memory-cannot-be-paused`.
 
-**Cost.** Its output and journals cannot be trimmed until it has been resumed, as for a parked process (`process-paused-with-a-log-ignores-its-retention`).
-To append the expiries to its log would not do as it stands: a log may end inside a step, where a replay takes no event.
+**Cost.** Its output and journals could not be trimmed until it had been resumed, which [a later fix](retention-waited-for-a-replay.md) mended.
 
 **Failed attempts.** None.

@@ -322,6 +322,7 @@ void CommandHandler::create(JobPtr job) {
       if (!room) return confirm(std::move(job), std::unexpected(room.error()));
     }
     if (!earlier->has_ended()) {
+      earlier->expect_replacement();
       earlier->kill();
       job->must_finish = true;
       return retry_on_change(std::move(job), *earlier, &CommandHandler::create);
@@ -334,6 +335,7 @@ void CommandHandler::create(JobPtr job) {
     if (const Result<> sealed = earlier->check_journals_are_sealed(); !sealed) {
       return confirm(std::move(job), std::unexpected(sealed.error()));
     }
+    if (earlier->is_being_replaced()) earlier->history().pass_size_to(base);
     if (earlier->is_unsealed()) earlier->remains().remove(false, true);
   }
   if (shard_.log().room().reported().bytes == 0) {

@@ -202,6 +202,10 @@ void ExitCleanup::expire() {
     history_.append(batch);
     return;
   }
+  if (!history_.batches().empty()) {
+    history_.cut(due);
+    return;
+  }
   process::Streams streams = history_.streams();
   for (const process::Entry& expiry : due) streams.apply(expiry);
   process::Checkpoint checkpoint = history_.checkpoint();

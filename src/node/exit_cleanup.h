@@ -24,6 +24,8 @@ class ExitCleanup {
   [[nodiscard]] bool is_unsealed() const {
     return history_.standing().state() >= process::Standing::ENDED && !history_.batches().empty();
   }
+  /// Its private files need a replay, which has its own claim on memory.
+  [[nodiscard]] bool is_packing() const { return packer_.has_value(); }
   /// It is unsealed, and will soon not be.
   [[nodiscard]] bool is_sealing() const {
     return is_unsealed() && !history_.allowance().is_blocked();

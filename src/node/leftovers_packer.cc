@@ -12,11 +12,11 @@ constexpr Duration reread_pause = 2s;
 /// So much is packed in one turn of the loop.
 constexpr std::uint64_t step_bytes = 64 << 20;
 
-/// It has the place in line that its resume would have had.
+/// It is as old as its resume would have been.
 MemoryRoom::Claim::Holder holder_for(const process::Checkpoint& checkpoint) {
   const Duration born =
       checkpoint.count() == 0 ? Duration::max() : Duration(checkpoint.first_wall_ns());
-  return {.born = [born] { return born; }, .evict = [] { return false; }};
+  return {.born = [born] { return born; }};
 }
 
 }  // namespace
@@ -30,6 +30,7 @@ LeftoversPacker::LeftoversPacker(process::Facilities& facilities, process::Uploa
       done_(std::move(done)),
       history_(ended.before_its_end(true)),
       memory_(memory, holder_for(history_->checkpoint())) {
+  std::ignore = memory_.request(history_->checkpoint().resident_bytes());
   next_step_.set_after(0ns);
 }
 
@@ -42,7 +43,7 @@ void LeftoversPacker::step() {
 
 void LeftoversPacker::begin_life() {
   next_step_.set_after(check_every);
-  if (!memory_.is_granted() && !memory_.try_resume(history_->checkpoint().resident_bytes())) return;
+  if (!memory_.is_granted()) return;
   restarts_.on_life_began(facilities_.loop.now());
   life_ = std::make_unique<Life>(
       facilities_, uploads_, *history_,

@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <vector>
+#include <ranges>
 
+#include "base/invariant.h"
 #include "remote/names.h"
 
 namespace perdure::node {
@@ -24,10 +25,8 @@ constexpr Duration loading_max = 1min;
 constexpr std::uint64_t unknown_bytes = 64 << 20;
 /// But it is counted as so large that only this many load at once on an empty node.
 constexpr std::uint64_t unknown_at_once = 8;
-/// A waker that is first in line and does not fit then goes to the back, so that smaller ones pass.
-constexpr Duration first_in_line_max = 10s;
-/// After so long in line, it has younger ones stopped as a resume does. They may never fall asleep.
-constexpr Duration in_line_max = 5min;
+/// Room that was given less than this long ago may soon be given back, so it is worth waiting for.
+constexpr Duration short_job = 10s;
 /// How long a node may be overfull, while its idle processes fall asleep.
 constexpr Duration sleepers_wait_max = 10s;
 
@@ -49,7 +48,7 @@ MemoryRoom::Claim::Claim(MemoryRoom& room, Holder holder)
 }
 
 MemoryRoom::Claim::~Claim() {
-  if (is_granted_ && refused_since_) room_.wakers_.remove(this);
+  if (place_) room_.line_.erase(*place_);
   is_granted_ = false;
   refused_since_.reset();
   recount();
@@ -58,6 +57,7 @@ MemoryRoom::Claim::~Claim() {
 }
 
 bool MemoryRoom::Claim::try_start() {
+  INVARIANT(!is_granted_ && !place_);
   const Fleet& fleet = room_.fleets_.at(holder_.fleet);
   const std::uint64_t room = room_.for_starts();
   is_new_ = true;
@@ -68,58 +68,79 @@ bool MemoryRoom::Claim::try_start() {
   // Processes arrive whole, so a reserve that could not hold one is of no use.
   const std::uint64_t spare = room_.size_.reserve > 0 ? bytes_ : 0;
   const bool fits = others + bytes_ <= room && others + bytes_ + spare <= room_.capacity_;
-  if (!decide(others == 0 || fits)) return false;
+  if (others > 0 && !fits) {
+    refused_since_ = refused_since_.value_or(room_.loop_.now());
+    recount();
+    return false;
+  }
   bytes_ = 0;
+  ticket_ = ++room_.last_ticket_;
+  grant();
+  return true;
+}
+
+bool MemoryRoom::Claim::request(std::uint64_t bytes, Purpose purpose) {
+  INVARIANT(!is_granted_ && !place_);
+  is_new_ = false;
+  purpose_ = purpose;
+  bytes_ = bytes;
+  inherited_bytes_ = purpose == Purpose::succession ? bytes : 0;
+  return join_line();
+}
+
+bool MemoryRoom::Claim::try_wake() {
+  if (place_) return false;
+  if (sleep_ != Sleep::awake && absent_bytes_ > 0) return join_line();
+  sleep_ = Sleep::awake;
   recount();
   return true;
 }
 
-bool MemoryRoom::Claim::try_resume(std::uint64_t bytes) {
-  is_new_ = false;
-  bytes_ = bytes;
-  // One that is larger than the node could otherwise never run.
-  const std::uint64_t others = room_.held_ + (is_next_ ? 0 : room_.promised());
-  return decide(bytes == 0 || others == 0 || others + bytes <= room_.capacity_);
-}
-
-bool MemoryRoom::Claim::decide(bool fits) {
-  granted_at_ = grew_at_ = room_.loop_.now();
-  is_granted_ = fits;
-  refused_since_ = fits ? std::nullopt : std::optional(refused_since_.value_or(granted_at_));
-  recount();
-  return fits;
-}
-
-void MemoryRoom::Claim::on_asleep(bool only_naps) {
-  if (is_asleep_ && only_naps_ == only_naps) return;
-  is_new_ = false;
-  is_asleep_ = true;
-  only_naps_ = only_naps;
-  recount();
-}
-
-bool MemoryRoom::Claim::try_wake() {
-  if (refused_since_) return false;
-  if (absent_bytes_ == 0 || (room_.wakers_.empty() && can_wake())) {
-    wake();
+bool MemoryRoom::Claim::join_line() {
+  ticket_ = ++room_.last_ticket_;
+  const bool is_first = room_.line_.empty() || (comes_to_sleep() && !room_.line_.front()->is_due());
+  if (bytes_ == 0 || (is_first && fits())) {
+    grant();
     return true;
   }
   refused_since_ = room_.loop_.now();
-  if (room_.wakers_.empty()) room_.first_since_ = *refused_since_;
-  room_.wakers_.push_back(this);
+  place_ = room_.line_.insert(room_.line_.end(), this);
   recount();
   return false;
 }
 
-// If all the others are fast asleep or in line, none will make room.
-bool MemoryRoom::Claim::can_wake() const {
-  const std::uint64_t others = room_.held_ + (is_next_ ? 0 : room_.promised());
-  return room_.awake_ == awake_ || others + absent_bytes_ <= room_.capacity_;
+bool MemoryRoom::Claim::fits() const {
+  // One that is larger than the node runs alone. A sleeper need not wait for others that are fast
+  // asleep or in line, since they will make no room.
+  const bool is_alone = is_granted_ ? room_.awake_ == awake_ : room_.held_ == 0;
+  return is_alone || room_.held_ - held_ + bytes_ <= room_.capacity_;
 }
 
-void MemoryRoom::Claim::wake() {
-  is_asleep_ = is_next_ = false;
+void MemoryRoom::Claim::grant() {
+  if (place_) room_.line_.erase(*std::exchange(place_, std::nullopt));
   refused_since_.reset();
+  if (!is_evicted_) since_ = room_.loop_.now();
+  if (!std::exchange(is_granted_, true)) loading_since_ = grew_at_ = since_;
+  held_before_ = held_;
+  sleep_ = Sleep::awake;
+  recount();
+}
+
+void MemoryRoom::Claim::pass_to(Holder holder) {
+  INVARIANT(can_be_passed_on() && holder.fleet == holder_.fleet);
+  holder_ = std::move(holder);
+  inherited_bytes_ = held_;
+  absent_bytes_ = grew_to_ = 0;
+  is_weighed_ = is_loaded_ = false;
+  loading_since_ = grew_at_ = room_.loop_.now();
+  recount();
+}
+
+void MemoryRoom::Claim::on_asleep(bool only_naps) {
+  const Sleep sleep = only_naps ? Sleep::light : Sleep::deep;
+  if (std::exchange(sleep_, sleep) == sleep) return;
+  is_new_ = false;
+  inherited_bytes_ = 0;
   recount();
 }
 
@@ -149,21 +170,31 @@ void MemoryRoom::Claim::tell_fleet() {
 }
 
 std::uint64_t MemoryRoom::Claim::expected_bytes() const {
-  if (!is_new_ || (is_loaded_ && room_.loop_.now() - granted_at_ >= youth)) return held_bytes();
+  if (!is_new_) return held_bytes();
   const Fleet& fleet = room_.fleets_.at(holder_.fleet);
   const std::uint64_t guess =
       fleet.is_known ? 0 : std::max(unknown_bytes, room_.for_starts() / unknown_at_once);
-  return std::max(bytes_, within(holder_.limit_bytes, std::max(fleet.largest_bytes, guess)));
+  return std::max(held_bytes(), within(holder_.limit_bytes, std::max(fleet.largest_bytes, guess)));
+}
+
+std::uint64_t MemoryRoom::Claim::lasting_bytes() const {
+  if (is_leaving()) return 0;
+  const bool may_be_brief = awake_ > 0 && room_.loop_.now() - since_ < short_job;
+  return may_be_brief ? std::min(held_, held_before_) : held_;
+}
+
+// Where other programs have filled a host, ours are not the ones to stop.
+bool MemoryRoom::Claim::can_stop() const {
+  return room_.size_.bytes > 0 && !is_evicted_ && holder_.can_stop();
 }
 
 void MemoryRoom::Claim::recount() {
-  const bool is_awake = is_granted_ && !is_asleep_;
+  const bool is_awake = is_granted_ && sleep_ == Sleep::awake;
   set_part(room_.held_, held_, is_granted_ ? held_bytes() : 0);
   set_part(room_.taken_, taken_, is_granted_ ? expected_bytes() : 0);
-  set_part(room_.wanted_, wanted_, refused_since_ && !is_new_ ? bytes_ - held_ : 0);
-  set_part(room_.awake_, awake_,
-           is_awake || (is_granted_ && only_naps_ && !refused_since_) ? held_ : 0);
-  set_part(room_.coming_, coming_, is_awake ? absent_bytes_ : 0);
+  set_part(room_.wanted_, wanted_, place_ ? bytes_ - held_ : 0);
+  set_part(room_.awake_, awake_, sleep_ != Sleep::deep && !place_ ? held_ : 0);
+  set_part(room_.coming_, coming_, is_awake ? held_ - (bytes_ - absent_bytes_) : 0);
   set_part(room_.refused_, refused_, refused_since_ ? 1 : 0);
   room_.admit_soon();
 }
@@ -175,10 +206,12 @@ std::string MemoryRoom::Claim::explain() const {
       : room_.wanted_ > 0 ? ", and others wait to resume"
       : reserve > 0 ? fmt::format(", of which {} MiB are kept for a rack's loss", reserve >> 20)
                     : "";
+  const bool takes_turns = !is_new_ && room_.size_.bytes > 0;
   return fmt::format(
       "waits for memory: it needs about {} MiB, and its node's processes take {} MiB of {}{}. It "
-      "goes on once others are ended or paused, or machines are added",
-      std::max<std::uint64_t>(bytes_ >> 20, 1), room_.taken_ >> 20, room_.capacity_ >> 20, kept);
+      "goes on {}once others are ended or paused, or machines are added",
+      std::max<std::uint64_t>(bytes_ >> 20, 1), room_.taken_ >> 20, room_.capacity_ >> 20, kept,
+      takes_turns ? "in its turn, or " : "");
 }
 
 MemoryRoom::MemoryRoom(io::Loop& loop, Size size) : loop_(loop), size_(std::move(size)) {
@@ -197,21 +230,62 @@ std::size_t MemoryRoom::asleep() const {
 }
 
 void MemoryRoom::admit_soon() {
-  if (wakers_.empty() || admission_) return;
+  if (line_.empty() || admission_) return;
   admission_ = loop_.after(Duration{}, [this] {
-    admit();
     admission_ = {};
+    admit();
   });
 }
 
+// One that does not fit holds up those behind it only while that may get it in: if it would fit
+// once the short jobs are done, or once it is due and those before it have had their turns.
 void MemoryRoom::admit() {
-  while (!wakers_.empty() && wakers_.front()->can_wake()) {
-    Claim& claim = *wakers_.front();
-    wakers_.pop_front();
-    first_since_ = loop_.now();
-    claim.wake();
-    claim.holder_.on_admitted();
+  std::uint64_t lasting = 0;
+  for (const Claim* claim : claims_) lasting += claim->lasting_bytes();
+  const std::vector<Claim*> due = find_due();
+  std::uint64_t to_pass = UINT64_MAX;
+  bool is_held_up = false;
+  for (auto next = line_.begin(); next != line_.end();) {
+    Claim& claim = **next++;
+    if (is_held_up && !claim.comes_to_sleep()) continue;
+    const bool is_next = !due.empty() && &claim == due.front();
+    if (!claim.fits()) {
+      is_held_up = is_held_up || lasting + claim.wanted_ <= capacity_;
+      if (is_next && is_held_up) return;
+      if (is_next) to_pass = room_to_pass(claim);
+    } else if (claim.wanted_ <= to_pass) {
+      to_pass -= claim.wanted_;
+      claim.grant();
+      claim.holder_.on_admitted();
+      // The grant has scheduled another pass, which finds who is due now.
+      if (is_next) return;
+    }
   }
+}
+
+std::vector<MemoryRoom::Claim*> MemoryRoom::find_due() const {
+  if (line_.empty() || !line_.front()->is_due()) return {};
+  const auto stuck_bytes = [](const Claim* claim) {
+    return claim->is_granted_ && claim->has_had_its_turn() && !claim->can_stop() ? claim->held_ : 0;
+  };
+  std::uint64_t stuck = 0;
+  for (const Claim* claim : claims_) stuck += stuck_bytes(claim);
+  std::vector<Claim*> due;
+  for (Claim* claim : line_ | std::views::take_while(&Claim::is_due)) {
+    const std::uint64_t others = stuck - stuck_bytes(claim);
+    if (others == 0 || others + claim->bytes_ <= capacity_) due.push_back(claim);
+  }
+  return due;
+}
+
+std::uint64_t MemoryRoom::room_to_pass(const Claim& due) const {
+  std::uint64_t staying = due.wanted_;
+  for (const Claim* claim : claims_) {
+    const bool will_stay =
+        claim->has_had_its_turn() ? !claim->can_stop() : claim->ticket_ > due.ticket_;
+    if (will_stay || claim->awake_ == 0) staying += claim->held_;
+  }
+  return capacity_ - std::min(capacity_, staying);
 }
 
 std::uint64_t MemoryRoom::for_starts() const {
@@ -233,33 +307,32 @@ void MemoryRoom::review() {
   timer_ = loop_.after(review_every, [this] { review(); });
   for (Claim* claim : claims_) {
     const Instant loaded_by =
-        std::min(claim->grew_at_ + steady_for, claim->granted_at_ + loading_max);
+        std::min(claim->grew_at_ + steady_for, claim->loading_since_ + loading_max);
     if (claim->is_granted_ && claim->is_weighed_ && loop_.now() >= loaded_by) claim->on_loaded();
+    if (claim->is_granted_ && claim->is_loaded_ && loop_.now() >= claim->loading_since_ + youth) {
+      claim->is_new_ = false;
+      if (claim->is_weighed_) claim->inherited_bytes_ = 0;
+    }
     claim->recount();
   }
   const std::uint64_t all = size_.bytes > 0 ? size_.bytes : held_ - coming_ + size_.free_on_host();
   capacity_ = all - all / own_divisor;
   if (held_ <= capacity_) fitted_at_ = loop_.now();
-  // Where other programs have filled a host, ours are not the ones to stop.
-  if (size_.bytes > 0 && held_ + wanted_ > capacity_ && !awaits_sleepers()) keep_the_oldest();
-  if (!wakers_.empty() && loop_.now() - first_since_ >= first_in_line_max) {
-    wakers_.splice(wakers_.end(), wakers_, wakers_.begin());
-    first_since_ = loop_.now();
-  }
+  if (held_ > capacity_ && !awaits_sleepers()) shrink_to_fit();
+  take_turns();
   if (!std::exchange(was_short_, is_short()) && was_short_) {
     for (Claim* claim : claims_) {
-      if (claim->is_granted_ && !claim->is_asleep_) claim->holder_.on_shortage();
+      if (claim->is_granted_ && claim->sleep_ == Claim::Sleep::awake) claim->holder_.on_shortage();
     }
   }
 }
 
 bool MemoryRoom::needs_pages() const {
-  const std::uint64_t next = wakers_.empty() ? 0 : wakers_.front()->absent_bytes_;
-  return refused_ > wakers_.size() || held_ - coming_ + next > for_starts();
+  const std::uint64_t next = line_.empty() ? 0 : line_.front()->wanted_;
+  return refused_ > line_.size() || held_ - coming_ + next > for_starts();
 }
 
 bool MemoryRoom::awaits_sleepers() const {
-  if (held_ <= capacity_) return false;
   // Most wakes touch little of what they claim, and soon give the rest back.
   if (held_ - coming_ <= capacity_) return true;
   return loop_.now() - fitted_at_ < sleepers_wait_max &&
@@ -271,38 +344,52 @@ bool MemoryRoom::awaits_sleepers() const {
              });
 }
 
-void MemoryRoom::keep_the_oldest() {
-  std::vector<std::pair<Duration, Claim*>> by_age;
-  for (Claim* claim : claims_) {
-    if (claim->is_evicted_ || (claim->is_new_ && !claim->is_granted_)) continue;
-    by_age.emplace_back(claim->holder_.born(), claim);
-  }
-  std::ranges::sort(by_age);
-  std::uint64_t kept = 0;
-  for (const auto& [age, claim] : by_age) {
-    const auto fits = [&](std::uint64_t bytes) { return kept == 0 || kept + bytes <= capacity_; };
-    const bool is_due =
-        !claim->is_granted_ ||
-        (claim->refused_since_ && loop_.now() - *claim->refused_since_ >= in_line_max);
-    claim->is_next_ = is_due && fits(claim->bytes_);
-    if (claim->is_next_) {
-      kept += claim->bytes_;
-    } else if (fits(claim->held_bytes())) {
-      kept += claim->held_bytes();
-    } else if (claim->is_granted_) {
-      claim->is_evicted_ = claim->holder_.evict();
-    }
-  }
-  wakers_.sort([](const Claim* a, const Claim* b) { return a->is_next_ && !b->is_next_; });
+void MemoryRoom::shrink_to_fit() {
+  std::vector<Claim*> staying;
+  std::ranges::copy_if(claims_, std::back_inserter(staying), [](const Claim* claim) {
+    return claim->is_granted_ && !claim->is_evicted_;
+  });
+  keep_the_oldest(staying, 0, Eviction::outgrown);
 }
 
-std::uint64_t MemoryRoom::promised() const {
-  if (wanted_ == 0) return 0;
-  std::uint64_t bytes = 0;
-  for (const Claim* claim : claims_) {
-    if (claim->is_next_) bytes += claim->wanted_;
+void MemoryRoom::take_turns() {
+  const std::vector<Claim*> due = find_due();
+  if (due.empty()) return;
+  std::set<Claim*> spent;
+  std::uint64_t kept = 0;
+  for (Claim* claim : claims_) {
+    if (!claim->is_granted_ || claim->is_leaving()) continue;
+    if (claim->has_had_its_turn() && claim->can_stop()) {
+      spent.insert(claim);
+    } else {
+      kept += claim->held_;
+    }
   }
-  return bytes;
+  for (Claim* claim : due) {
+    const std::uint64_t others = kept - (spent.contains(claim) ? 0 : claim->held_);
+    if (others > 0 && others + claim->bytes_ > capacity_) {
+      if (claim == due.front()) return;
+      break;
+    }
+    kept = others + claim->bytes_;
+    spent.erase(claim);
+  }
+  keep_the_oldest({spent.begin(), spent.end()}, kept, Eviction::turn_over);
+}
+
+void MemoryRoom::keep_the_oldest(const std::vector<Claim*>& claims, std::uint64_t kept,
+                                 Eviction why) {
+  std::map<std::pair<Duration, std::uint64_t>, Claim*> by_age;
+  for (Claim* claim : claims) by_age[{claim->holder_.born(), claim->ticket_}] = claim;
+  for (const auto& [age, claim] : by_age) {
+    if (kept == 0 || claim->held_ == 0 || kept + claim->held_ <= capacity_) {
+      kept += claim->held_;
+    } else if (claim->can_stop()) {
+      claim->is_evicted_ = true;
+      claim->since_ = loop_.now();
+      claim->holder_.evict(why);
+    }
+  }
 }
 
 }  // namespace perdure::node

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <list>
@@ -7,6 +8,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "io/loop.h"
 
@@ -14,10 +16,13 @@ namespace perdure::node {
 
 /// Decides which of a node's processes fit in its memory. See docs/design/overload.md#memory.
 ///
-/// It goes by what they hold, since `--memory` is a limit that most never come near. New processes
-/// leave room for those of a lost rack, and resumes may use that. If those that have run need
-/// more than all of it, the youngest wait. One that sleeps takes only what it has kept, and waits
-/// in line for room for the rest before it runs.
+/// It goes by what they hold, since `--memory` is a limit that most never come near. One that
+/// sleeps takes only what it has kept. Resumes, wakes and programs that replace another all wait in
+/// one line, and may use all the room. New processes come after them, and leave room for those of
+/// a lost rack.
+///
+/// A process is stopped for only two reasons. If those that run have outgrown the node, the
+/// youngest stop. And one that has run for a whole `turn` stops for one that has waited as long.
 class MemoryRoom {
  public:
   struct Size {
@@ -27,6 +32,10 @@ class MemoryRoom {
     double reserve = 0;
     std::function<std::uint64_t()> free_on_host;
   };
+
+  static constexpr Duration turn = 5min;
+
+  enum class Eviction : std::uint8_t { outgrown, turn_over };
 
   /// One process's part. It takes no room until it is granted.
   class Claim {
@@ -38,9 +47,10 @@ class MemoryRoom {
       std::uint64_t limit_bytes = 0;
       /// By the wall clock.
       std::function<Duration()> born;
-      /// Has it stop at a checkpoint, and drop the claim later. False if it cannot now.
-      std::function<bool()> evict;
-      /// It may wake, after a refusal.
+      std::function<bool()> can_stop = [] { return false; };
+      /// Has it stop at a checkpoint, and drop the claim later.
+      std::function<void(Eviction)> evict;
+      /// It has left the line, and may run.
       std::function<void()> on_admitted = [] {};
       /// The room has become short, so it should sleep if it can.
       std::function<void()> on_shortage = [] {};
@@ -48,22 +58,33 @@ class MemoryRoom {
       std::function<std::optional<Instant>()> idle_since = [] { return std::nullopt; };
     };
 
+    enum class Purpose : std::uint8_t {
+      resume,
+      /// It comes back asleep. That takes little, so it may pass those that wait to run.
+      sleep,
+      /// A new program takes the place of one that held so much, and has yet to load.
+      succession,
+    };
+
     Claim(MemoryRoom& room, Holder holder);
     Claim(const Claim&) = delete;
     Claim& operator=(const Claim&) = delete;
     ~Claim();
 
-    /// For a process that has never run. Ask again until it is granted.
+    /// For a new process, which has no place in the line. Ask again until it is granted.
     [[nodiscard]] bool try_start();
-    /// For one whose checkpoint says what it held. New ones leave room for it meanwhile.
-    [[nodiscard]] bool try_resume(std::uint64_t bytes);
+    /// For one that is neither granted nor in line. If it is refused, `on_admitted` follows in its
+    /// turn.
+    [[nodiscard]] bool request(std::uint64_t bytes, Purpose purpose = Purpose::resume);
+    /// The same for the absent pages of one that is asleep. It may be repeated.
+    [[nodiscard]] bool try_wake();
+    /// Another life of the same name takes over all that it holds. It is granted and awake.
+    void pass_to(Holder holder);
     /// `absent_bytes` of those have yet to come back from the disk.
     void on_weighed(std::uint64_t bytes, std::uint64_t absent_bytes = 0);
     /// Of a granted one. It takes no room for what is absent, until it may wake. One that
     /// only naps has yet to give up its pages.
     void on_asleep(bool only_naps = false);
-    /// If it is refused, `on_admitted` follows in its turn.
-    [[nodiscard]] bool try_wake();
     /// It waits for work, so its weight is roughly that of its fleet. One that never does counts as
     /// loaded once it has stopped growing.
     void on_loaded();
@@ -72,6 +93,9 @@ class MemoryRoom {
     [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
     [[nodiscard]] std::uint64_t absent_bytes() const { return absent_bytes_; }
     [[nodiscard]] bool is_granted() const { return is_granted_; }
+    [[nodiscard]] bool can_be_passed_on() const {
+      return is_granted_ && sleep_ == Sleep::awake && !is_evicted_;
+    }
     [[nodiscard]] std::optional<Instant> refused_since() const { return refused_since_; }
     /// Why it is refused.
     [[nodiscard]] std::string explain() const;
@@ -79,29 +103,46 @@ class MemoryRoom {
    private:
     friend class MemoryRoom;
 
-    /// What it is counted as, which for a young one allows for growth.
-    [[nodiscard]] std::uint64_t expected_bytes() const;
+    enum class Sleep : std::uint8_t { awake, light, deep };
+    using Place = std::list<Claim*>::iterator;
+
     [[nodiscard]] std::uint64_t held_bytes() const {
-      return bytes_ - (is_asleep_ ? absent_bytes_ : 0);
+      return sleep_ == Sleep::awake ? std::max(bytes_, inherited_bytes_) : bytes_ - absent_bytes_;
     }
-    bool decide(bool fits);
+    /// What new processes count it as, which for a young one allows for growth.
+    [[nodiscard]] std::uint64_t expected_bytes() const;
+    /// The part of it that is unlikely to come free soon.
+    [[nodiscard]] std::uint64_t lasting_bytes() const;
+    [[nodiscard]] bool has_had_its_turn() const { return room_.loop_.now() - since_ >= turn; }
+    [[nodiscard]] bool is_due() const { return room_.loop_.now() - *refused_since_ >= turn; }
+    [[nodiscard]] bool is_leaving() const { return is_evicted_ && !has_had_its_turn(); }
+    [[nodiscard]] bool can_stop() const;
+    [[nodiscard]] bool comes_to_sleep() const { return !is_granted_ && purpose_ == Purpose::sleep; }
+    [[nodiscard]] bool fits() const;
+    [[nodiscard]] bool join_line();
+    void grant();
     void tell_fleet();
-    [[nodiscard]] bool can_wake() const;
-    void wake();
     void recount();
 
     MemoryRoom& room_;
     Holder holder_;
+    Purpose purpose_ = Purpose::resume;
+    Sleep sleep_ = Sleep::awake;
     bool is_granted_ = false;
     bool is_new_ = false;
     bool is_weighed_ = false;
     bool is_loaded_ = false;
     bool is_evicted_ = false;
-    bool is_asleep_ = false;
-    bool only_naps_ = false;
-    /// It waits, and younger ones are making room for it.
-    bool is_next_ = false;
-    Instant granted_at_;
+    /// Set while it is in line.
+    std::optional<Place> place_;
+    /// Counts up with each start, and each arrival at the line.
+    std::uint64_t ticket_ = 0;
+    /// When it was last given room or evicted, and what it held just before it was given it.
+    Instant since_;
+    std::uint64_t held_before_ = 0;
+    Instant loading_since_;
+    /// What its predecessor held. It counts as no less while it is young.
+    std::uint64_t inherited_bytes_ = 0;
     /// When it was last found to have grown by much, and to what.
     Instant grew_at_;
     std::uint64_t grew_to_ = 0;
@@ -119,6 +160,8 @@ class MemoryRoom {
 
   MemoryRoom(io::Loop& loop, Size size);
 
+  /// As in Size.
+  [[nodiscard]] std::uint64_t share() const { return size_.bytes; }
   [[nodiscard]] std::uint64_t capacity() const { return capacity_; }
   [[nodiscard]] std::uint64_t held() const { return held_; }
   /// How much the pages of lazy files may take, which now take `resident`. They get what the
@@ -145,11 +188,17 @@ class MemoryRoom {
   void review();
   /// Whether sleep may yet spare an eviction.
   [[nodiscard]] bool awaits_sleepers() const;
-  void keep_the_oldest();
+  void shrink_to_fit();
+  void take_turns();
+  /// Evicts those of `claims` that do not fit beside `kept` and their elders.
+  void keep_the_oldest(const std::vector<Claim*>& claims, std::uint64_t kept, Eviction why);
+  /// Those that have waited for a turn, in their order. It leaves out any that is kept from
+  /// running by processes which cannot be stopped.
+  [[nodiscard]] std::vector<Claim*> find_due() const;
+  /// How much more may go to those behind `due`, if it is to fit once all before it have gone.
+  [[nodiscard]] std::uint64_t room_to_pass(const Claim& due) const;
   void admit_soon();
   void admit();
-  /// What those that are next need.
-  [[nodiscard]] std::uint64_t promised() const;
 
   io::Loop& loop_;
   Size size_;
@@ -157,7 +206,7 @@ class MemoryRoom {
   /// What granted claims hold, and what they are counted as.
   std::uint64_t held_ = 0;
   std::uint64_t taken_ = 0;
-  /// What refused resumes and wakes need.
+  /// What those in line need.
   std::uint64_t wanted_ = 0;
   /// Of `held_`: what a later sleep may free, and what is claimed but still absent.
   std::uint64_t awake_ = 0;
@@ -167,9 +216,8 @@ class MemoryRoom {
   bool was_short_ = false;
   /// The last review that found room for all.
   Instant fitted_at_ = loop_.now();
-  /// Those that wait to wake, and since when the first has been first.
-  std::list<Claim*> wakers_;
-  Instant first_since_;
+  std::list<Claim*> line_;
+  std::uint64_t last_ticket_ = 0;
   Hold admission_;
   std::set<Claim*> claims_;
   std::map<std::string, Fleet> fleets_;

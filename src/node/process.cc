@@ -9,7 +9,6 @@
 #include "outside/leftovers.h"
 #include "process/history/leftovers.h"
 #include "process/history/retention.h"
-#include "remote/names.h"
 #include "remote/words.h"
 
 namespace perdure::node {
@@ -24,14 +23,6 @@ constexpr Duration kill_grace = 2s;
 constexpr Duration heir_wait_max = 30s;
 constexpr Duration heir_check_every = 100ms;
 constexpr std::size_t reports_max = 32;
-constexpr Duration memory_check_every = 500ms;
-/// While memory is short, a process naps once it has been idle for so long. If naps cannot help,
-/// it sleeps so many times sooner.
-constexpr Duration nap_after = 100ms;
-constexpr int hurry_in_shortage = 10;
-/// A process's next owner is told of any larger change in its size.
-constexpr std::uint64_t weight_slack_divisor = 16;
-constexpr std::uint64_t weight_slack_bytes = 2 << 20;
 /// By then, every wait that it is in has lasted long enough to show whether it is stuck.
 constexpr Duration idle_after = 2 * Watchers::wait_max + 1s;
 
@@ -64,6 +55,7 @@ Process::Process(process::Facilities& facilities, process::Uploads& uploads, Adm
     });
   }
   if (state() != Standing::RUNNING || is_dormant()) return;
+  memory_.inherit(std::move(inheritance.memory));
   for (std::string& text : inheritance.reports) report(std::move(text));
   if (inheritance.life) {
     begin_life(std::move(inheritance.life));
@@ -92,7 +84,12 @@ bool Process::has_run() const {
   return checkpoint_age_.count() > 0 || !history_->batches().empty();
 }
 
-void Process::start() { has_run() ? begin_life() : apply_to_start(); }
+void Process::start() {
+  if (has_run()) return begin_life();
+  stopping_since_.reset();
+  // One that replaces another knows its size, and is no new load on the site.
+  if (history_->bytes_to_resume() == 0 || has_memory()) apply_to_start();
+}
 
 void Process::start_if_idle() {
   if (is_quiesced_ || state() != Standing::RUNNING || is_dormant()) return;
@@ -109,7 +106,8 @@ void Process::start_once_confirmed() {
   }));
 }
 
-void Process::restart() {
+void Process::restart(Process& successor) {
+  memory_.inherit(successor.bequeath_memory());
   restarts_.on_life_began(facilities_.loop.now());
   retry_ = Hold([] {});
   begin_life_if_still_owner();
@@ -118,112 +116,48 @@ void Process::restart() {
 void Process::apply_to_start() {
   const auto hurry = [this](bool is_overdue) {
     if (!live() || (life_->may_be_loading() && !is_overdue)) return false;
-    follow_weight();
+    memory_.follow_weight();
     life_->checkpoint_early();
     return true;
   };
-  // A new program takes the place of the old one.
-  const auto has_memory = [this] {
-    return history_->is_at(process::Upgrade::WATCHED) || claim_memory().try_start();
-  };
-  place_ = admission_.apply(
-      {.start = [this] { begin_life(); }, .hurry = hurry, .has_memory = has_memory});
+  place_ = admission_.apply({.start = [this] { begin_life(); },
+                             .hurry = hurry,
+                             .has_memory = [this] { return memory_.try_start(); }});
 }
 
-MemoryRoom::Claim& Process::claim_memory() {
-  if (memory_) return *memory_;
-  const auto born = [this, claimed = facilities_.loop.wall_time()] {
-    const process::Checkpoint& last = history_->checkpoint();
-    return last.count() == 0 ? claimed : Duration(last.first_wall_ns());
-  };
-  const auto on_admitted = [this] {
-    bedtime_.on_awake(facilities_.loop.now());
-    life_->on_admitted();
-  };
-  const auto idle_since = [this] {
-    return live() && life_->could_sleep() ? std::optional(life_->ran_at()) : std::nullopt;
-  };
-  return memory_.emplace(
-      admission_.memory(),
-      MemoryRoom::Claim::Holder{.fleet = std::string(remote::fleet_of(history_->spec().name())),
-                                .limit_bytes = history_->memory_bytes_max(),
-                                .born = born,
-                                .evict = [this] { return evict(); },
-                                .on_admitted = on_admitted,
-                                .on_shortage = [this] { wake(); },
-                                .idle_since = idle_since});
+ProcessMemory::Events Process::memory_events() {
+  return {.live = [this] { return live(); },
+          .can_stop = [this] { return live() && !life_->is_held() && !is_killed_; },
+          .evict = std::bind_front(&Process::evict, this),
+          .on_admitted =
+              [this] {
+                if (!life_) start_once_confirmed();
+              },
+          .on_shortage = [this] { wake(); }};
 }
 
-bool Process::evict() {
-  if (!live() || life_->is_held() || is_killed_) return false;
-  note_event("evicted", "older processes need its node's memory, so it stops at a checkpoint");
+bool Process::has_memory() {
+  if (memory_.request()) return true;
+  retry_ = Hold([] {});
+  return false;
+}
+
+bool Process::keeps_memory() const {
+  using process::Upgrade;
+  if (state() == Standing::PAUSED || is_quiesced_ || cleanup_.is_packing()) return false;
+  const bool is_leaving = history_->is_at(Upgrade::ASKED) || is_dormant();
+  return is_being_replaced_ || history_->is_at(Upgrade::WATCHED) ||
+         (is_leaving && !history_->upgrade().is_stop());
+}
+
+void Process::evict(MemoryRoom::Eviction why) {
+  note_event("evicted",
+             fmt::format("{} its node's memory, so it stops at a checkpoint",
+                         why == MemoryRoom::Eviction::outgrown ? "older processes need"
+                                                               : "others have waited long for"));
   facilities_.loop.post(lifetime_.guard([this] {
     if (live()) stop_at_checkpoint([this] { on_stopped(); });
   }));
-  return true;
-}
-
-void Process::follow_weight() {
-  if (!live()) return;
-  if (!life_->may_be_loading()) memory_->on_loaded();
-  // Its first checkpoint weighs it, if nothing has before.
-  if (life_->weight().whole_bytes() == 0 && (!place_ || history_->checkpoint().count() == 0))
-    return;
-  memory_->on_weighed(life_->weight().whole_bytes(), life_->weight().absent_bytes());
-  if (life_->is_asleep()) memory_->on_asleep(!life_->is_fast_asleep());
-}
-
-void Process::log_weight() {
-  if (!live() || life_->is_asleep()) return;
-  const std::uint64_t held = life_->weight().whole_bytes();
-  const auto [less, more] = std::minmax({held, history_->checkpoint().resident_bytes()});
-  if (held > 0 && more - less > less / weight_slack_divisor + weight_slack_bytes)
-    history_->note_weight(held);
-}
-
-bool Process::follow_sleep(Instant now) {
-  if (!live()) return false;
-  const bool is_saved =
-      !life_->has_unsaved_work() && checkpoint_age_.count() == history_->checkpoint().count();
-  if (is_saved) log_sleep();
-  if (!life_->could_sleep()) return false;
-  const bool is_short = admission_.memory().is_short();
-  // Its memory is then the only other copy of its pages.
-  if (!is_short && !history_->log().has_other_replicas()) return false;
-
-  const Duration idle = now - life_->ran_at();
-  if (is_short && idle >= nap_after) life_->nap();
-  const Duration patience = bedtime_.patience(life_->weight().absent_bytes());
-  const bool hurries = admission_.memory().needs_pages();
-  if (idle < patience / (hurries ? hurry_in_shortage : 1)) return true;
-  if (is_saved) {
-    life_->sleep();
-  } else if (hurries && life_->has_unsaved_work()) {
-    life_->checkpoint_early();
-  }
-  return true;
-}
-
-void Process::on_asleep() {
-  if (life_->is_fast_asleep())
-    bedtime_.on_asleep(facilities_.loop.now(), memory_->absent_bytes(),
-                       life_->weight().absent_bytes());
-  follow_weight();
-  log_sleep();
-}
-
-void Process::log_sleep() {
-  if (life_->is_fast_asleep() && life_->weight().absent_bytes() > 0 &&
-      !history_->checkpoint().has_asleep_bytes() && !memory_->refused_since()) {
-    history_->mark_asleep(life_->held_bytes());
-  }
-}
-
-bool Process::try_wake() {
-  follow_weight();
-  if (!memory_->try_wake()) return false;
-  bedtime_.on_awake(facilities_.loop.now());
-  return true;
 }
 
 void Process::drop_life() {
@@ -231,7 +165,7 @@ void Process::drop_life() {
   life_.reset();
   retry_ = {};
   place_ = {};
-  memory_.reset();
+  keeps_memory() ? memory_.keep_for_successor() : memory_.release();
 }
 
 bool Process::is_gone() const {
@@ -245,11 +179,7 @@ void Process::begin_life(std::unique_ptr<Life> rehearsed) {
   retry_ = {};
   late_holding_check_ = {};
   stopping_since_.reset();
-  MemoryRoom::Claim& memory = claim_memory();
-  if (!memory.is_granted() && !memory.try_resume(history_->bytes_to_resume())) {
-    retry_ = facilities_.loop.after(memory_check_every, [this] { begin_life_if_still_owner(); });
-    return;
-  }
+  if (!has_memory()) return;
   restarts_.on_life_began(facilities_.loop.now());
   if (checkpoint_age_.count() > 0) ++facilities_.meters.resumes;
   was_rehearsed_ = rehearsed != nullptr;
@@ -273,8 +203,9 @@ Life::Events Process::life_events() {
                 detail.set_failure(fmt::format("{}, so the old program carries on", obstacle));
                 upgrades_.on_input(*this, UpgradeInput::withdrawal, std::move(detail));
               },
-          .on_asleep = [this] { on_asleep(); },
-          .may_wake = [this] { return try_wake(); }};
+          .on_asleep = [this] { memory_.on_asleep(); },
+          .may_wake = [this] { return memory_.try_wake(); },
+          .node_bytes = admission_.memory().share()};
 }
 
 void Process::on_life_changed() {
@@ -383,7 +314,7 @@ void Process::begin_life_if_still_owner() {
 void Process::on_checkpoint_appended(process::LogIndex index, std::size_t bytes, Instant at) {
   if (place_ && !has_ended()) {
     admission_.on_first_checkpoint(bytes);
-    follow_weight();
+    memory_.follow_weight(true);
   }
   place_ = {};
   const process::Checkpoint& checkpoint = history_->checkpoint();
@@ -472,7 +403,7 @@ void Process::pause() {
   if (history_->standing().resume_after_ns() > 0) return stand(Standing::PAUSED, {});
   if (state() != Standing::RUNNING) return;
   // It is paused at a checkpoint once it has replayed its log, unless that could take for ever.
-  const bool waits_for_memory = !life_ && memory_ && memory_->refused_since();
+  const bool waits_for_memory = !life_ && refused_claim() != nullptr;
   if (!live() && !history_->batches().empty() && !waits_for_memory) return;
   is_pause_wanted_ = true;
   stop_at_checkpoint([this] { on_stopped(); });
@@ -520,7 +451,7 @@ void Process::resume() {
   if (cleanup_.is_ending() || (state() != Standing::PAUSED && state() != Standing::PARKED)) return;
   restarts_.forgive();
   stand(Standing::RUNNING, {});
-  begin_life();
+  start();
 }
 
 void Process::limit_memory(std::uint64_t bytes) {
@@ -535,9 +466,7 @@ void Process::retain(const outside::Retention& change) {
 
 void Process::follow_retention() {
   if (live()) return life_->follow_retention();
-  // A replay must find the streams as they were.
-  if (!is_at_rest() || (!has_ended() && !history_->batches().empty()) || is_dormant()) return;
-  cleanup_.expire();
+  if (is_at_rest() && !is_dormant()) cleanup_.expire();
 }
 
 void Process::stand(Standing::State state, std::string reason) {
@@ -588,8 +517,13 @@ void Process::follow_room(Instant now) {
 void Process::tick(Instant now) {
   history_->allowance().tick();
   if (history_->has_retention()) follow_retention();
-  follow_weight();
-  const bool may_sleep = follow_sleep(now);
+  memory_.follow_weight();
+  if (!life_ && (state() != Standing::RUNNING || is_dormant()) && !keeps_memory())
+    memory_.release();
+  const bool may_sleep =
+      live() &&
+      memory_.follow_sleep(now, !life_->has_unsaved_work() &&
+                                    checkpoint_age_.count() == history_->checkpoint().count());
   const bool is_life_active = live() ? life_->tick() : life_ != nullptr;
   follow_room(now);
   checkpoint_age_.on_tick(now, live() && life_->has_unsaved_work());
@@ -607,6 +541,8 @@ bool Process::is_idle(Instant now) const {
 
 void Process::rest() {
   is_awake_ = false;
+  // No successor has come for it.
+  if (!life_) memory_.release();
   if (!history_->has_retention()) return;
   if (const auto due = process::next_expiry(history_->streams(), history_->retention())) {
     const Duration now = history_->log().clock().at(facilities_.loop.now());

@@ -6,10 +6,9 @@
 #include <vector>
 
 #include "node/admission.h"
-#include "node/bedtime.h"
 #include "node/checkpoint_age.h"
 #include "node/exit_cleanup.h"
-#include "node/memory_room.h"
+#include "node/process_memory.h"
 #include "node/rehearsal.h"
 #include "node/restarts.h"
 #include "node/room_wait.h"
@@ -54,9 +53,7 @@ class Process {
   /// Null unless it has `--publish`, and is running or resuming.
   [[nodiscard]] const process::PublishedPort* published() const { return published_.get(); }
   /// Null unless it waits for memory.
-  [[nodiscard]] const MemoryRoom::Claim* refused_claim() const {
-    return memory_ && memory_->refused_since() ? &*memory_ : nullptr;
-  }
+  [[nodiscard]] const MemoryRoom::Claim* refused_claim() const { return memory_.refused(); }
   [[nodiscard]] const std::vector<std::string>& reports() const { return reports_; }
   [[nodiscard]] Instant feeder_seen_at() const { return feeder_seen_at_; }
   /// It has been told to stop at a checkpoint, and has had no life since.
@@ -88,7 +85,14 @@ class Process {
   /// The same, but one whose checkpoint waits for room goes on waiting.
   void stop_for_next_owner();
   /// Has the log say how much memory it holds, if its checkpoint is far off.
-  void log_weight();
+  void log_weight() { memory_.log_weight(); }
+  /// Another program will take its name once it has ended, so its memory is kept for that one.
+  void expect_replacement() { is_being_replaced_ = true; }
+  [[nodiscard]] bool is_being_replaced() const { return is_being_replaced_; }
+  /// What it has kept for the next program of its name, or null.
+  [[nodiscard]] std::unique_ptr<MemoryRoom::Claim> bequeath_memory() {
+    return has_ended() || !life_ ? memory_.bequeath() : nullptr;
+  }
   /// Undoes either stop, once any checkpoint that it began is done.
   void carry_on();
   /// It has no life, and no checkpoint on its way.
@@ -98,8 +102,9 @@ class Process {
   void end_without_life(std::string reason = {});
   /// The same for a program that has changed nothing, so its messages go back uncounted.
   void end_unchanged(std::string reason);
-  /// Gives a life to one that has none, once a quorum has confirmed all that is appended.
-  void restart();
+  /// Gives a life to one that has none, once a quorum has confirmed all that is appended. It takes
+  /// back what its failed successor has kept of its memory.
+  void restart(Process& successor);
   /// If it waits to hear what it holds at its upgrade point, the old program runs again instead.
   void turn_back_from_point();
   [[nodiscard]] ExitCleanup& remains() { return cleanup_; }
@@ -132,15 +137,11 @@ class Process {
   void start();
   void start_if_idle();
   void apply_to_start();
-  MemoryRoom::Claim& claim_memory();
-  bool evict();
-  void follow_weight();
-  /// True while it may yet fall asleep, and so needs ticks.
-  [[nodiscard]] bool follow_sleep(Instant now);
-  void on_asleep();
-  /// So that a restart leaves it asleep.
-  void log_sleep();
-  [[nodiscard]] bool try_wake();
+  [[nodiscard]] ProcessMemory::Events memory_events();
+  /// If not, it starts once it has.
+  [[nodiscard]] bool has_memory();
+  [[nodiscard]] bool keeps_memory() const;
+  void evict(MemoryRoom::Eviction why);
   void begin_life(std::unique_ptr<process::Life> rehearsed = nullptr);
   [[nodiscard]] process::Life::Events life_events();
   void begin_life_if_still_owner();
@@ -185,6 +186,7 @@ class Process {
   /// A resume withdraws a pause that is still waiting for its checkpoint.
   bool is_pause_wanted_ = false;
   bool is_killed_ = false;
+  bool is_being_replaced_ = false;
   /// The last tick that found something going on.
   Instant active_at_;
   Watchers watchers_{facilities_.loop};
@@ -192,7 +194,6 @@ class Process {
   RoomWait room_wait_;
   ExitCleanup cleanup_{facilities_, uploads_, admission_.memory(), *history_};
   Restarts restarts_;
-  Bedtime bedtime_;
 
   Instant feeder_seen_at_;
   std::optional<Instant> stopping_since_;
@@ -203,8 +204,7 @@ class Process {
   Hold late_holding_check_;
   /// Its place among the starts, until its first checkpoint.
   Hold place_;
-  /// Set while it has a life, or waits for the memory for one.
-  std::optional<MemoryRoom::Claim> memory_;
+  ProcessMemory memory_{facilities_.loop, admission_.memory(), *history_, memory_events()};
   Hold kill_deadline_;
   /// Ends the pause before a restart.
   Hold back_off_;

@@ -1,5 +1,6 @@
 #include "node/rehearsal.h"
 
+#include "node/process_memory.h"
 #include "remote/names.h"
 
 namespace perdure::node {
@@ -40,13 +41,13 @@ void Rehearsal::add(std::unique_ptr<process::History> history) {
 
 bool Rehearsal::claim_memory(Part& part) {
   const process::History& history = *part.inheritance.history;
-  const std::uint64_t bytes = history.bytes_to_resume();
-  if (part.memory && part.memory->bytes() == bytes) return true;
-  part.memory.emplace(memory_, MemoryRoom::Claim::Holder{
-                                   .fleet = std::string(remote::fleet_of(history.spec().name())),
-                                   .born = [] { return Duration::max(); },
-                                   .evict = [] { return false; }});
-  if (!part.memory->try_resume(bytes)) give_up(part, Trouble::NO_MEMORY);
+  std::unique_ptr<MemoryRoom::Claim>& claim = part.inheritance.memory;
+  if (claim && history.bytes_to_resume() <= claim->bytes()) return true;
+  claim = std::make_unique<MemoryRoom::Claim>(
+      memory_,
+      MemoryRoom::Claim::Holder{.fleet = std::string(remote::fleet_of(history.spec().name())),
+                                .born = [] { return Duration::max(); }});
+  if (!ProcessMemory::request(*claim, history)) give_up(part, Trouble::NO_MEMORY);
   return !part.trouble;
 }
 
@@ -75,7 +76,7 @@ void Rehearsal::begin_life(Part& part) {
 
 void Rehearsal::give_up(Part& part, Trouble::Kind kind, std::string reason) {
   part.inheritance.life.reset();
-  part.memory.reset();
+  part.inheritance.memory.reset();
   Trouble& trouble = part.trouble.emplace();
   trouble.set_process(part.inheritance.history->id().bytes());
   trouble.set_kind(kind);
@@ -89,6 +90,8 @@ Inheritance Rehearsal::take(std::unique_ptr<process::History> adopted) {
   if (!rehearsed.life || rehearsed.life->has_stopped() || !rehearsed.history->extend_to(*adopted)) {
     return {std::move(adopted)};
   }
+  // It may have woken in the records that are new.
+  std::ignore = claim_memory(part.mapped());
   return std::move(rehearsed);
 }
 

@@ -17,6 +17,8 @@ struct Inheritance {
   std::unique_ptr<process::Life> life;
   /// What that has had to report so far.
   std::vector<std::string> reports;
+  /// Granted to that life, or to the program that it replaces. It may be null.
+  std::unique_ptr<MemoryRoom::Claim> memory;
 };
 
 /// Restores and replays a shard's processes before this node is elected: while their owner is
@@ -45,7 +47,6 @@ class Rehearsal {
  private:
   struct Part {
     Inheritance inheritance;
-    std::optional<MemoryRoom::Claim> memory;
     /// Set once it is known to get no further with this history.
     std::optional<HeirsAnswer::Trouble> trouble;
     /// Its life's CPU time when it was first found to be behind. Nothing while it is not.

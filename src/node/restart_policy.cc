@@ -169,6 +169,7 @@ process::Base base_after_failure(const History& failed, std::uint64_t chance) {
   const std::uint32_t earlier = count_earlier_failures(failed);
   const Duration delay = first_delay * (1 << std::min(earlier, doublings_max));
   process::Base base = failed.restarted();
+  failed.pass_size_to(base);
   base.set_failures_in_a_row(earlier + 1);
   Standing& standing = *base.mutable_standing();
   standing.set_state(Standing::PAUSED);

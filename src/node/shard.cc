@@ -119,7 +119,9 @@ void Shard::create(ProcessId id, process::Base base) {
 void Shard::adopt(std::unique_ptr<History> history) {
   const std::string& name = history->spec().name();
   const int kept = process::count_leftovers(history->checkpoint().streams());
-  if (const auto earlier = named_.find(name); earlier != named_.end() && kept > 0) {
+  const auto earlier = named_.find(name);
+  if (earlier == named_.end()) return inherit({std::move(history)});
+  if (kept > 0) {
     const int had = process::count_leftovers(streams_for_replacement(earlier->second->history()));
     if (kept < had) {
       facilities_.note_event("report", name,
@@ -128,7 +130,7 @@ void Shard::adopt(std::unique_ptr<History> history) {
                                          had - kept));
     }
   }
-  inherit({std::move(history)});
+  inherit({.history = std::move(history), .memory = earlier->second->bequeath_memory()});
 }
 
 void Shard::inherit(Inheritance inheritance) {

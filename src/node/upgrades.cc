@@ -248,7 +248,7 @@ void Upgrades::go_back(Process& successor) {
   Process& predecessor = *predecessor_of(successor);
   predecessor.history().take_back(successor.history(), failure);
   predecessor.report(failure);
-  predecessor.restart();
+  predecessor.restart(successor);
   shard_.give_name_to(predecessor);
   successor.remove(true);
 }

@@ -85,6 +85,18 @@ def test_it_sleeps_in_place_and_stays_asleep_through_a_restart(site):
     finish(site, [left], 0)
 
 
+def test_a_pause_and_a_planned_restart_leave_it_asleep(site):
+    (name,) = start(site)
+    await_sleep(site, name)
+
+    for stop, go_on in ((["pause", name], ["resume", "--detach", name]), (["down"], ["up"])):
+        site.run(*stop)
+        site.run(*go_on)
+        resumed = site.wait_for(name, lambda process: process["state"] == "running")
+        assert resumed["asleep"] and held_mib(resumed) < HEAP_MIB / 4
+    finish(site, [name], 0)
+
+
 def test_one_that_is_resumed_before_it_slept_falls_asleep_without_running(site):
     (name,) = start(site)
     site.run("pause", name)

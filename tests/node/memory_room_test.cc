@@ -26,12 +26,12 @@ struct Node {
   /// Each is younger than the one before.
   Claim& add(const std::string& fleet, std::uint64_t limit_bytes = 0) {
     const Duration born = claims.size() * 1s;
-    const auto evict = [this, fleet] {
-      evicted.push_back(fleet);
-      return true;
-    };
-    return claims.emplace_back(room,
-                               Claim::Holder{fleet, limit_bytes, [born] { return born; }, evict});
+    return claims.emplace_back(
+        room, Claim::Holder{.fleet = fleet,
+                            .limit_bytes = limit_bytes,
+                            .born = [born] { return born; },
+                            .can_stop = [] { return true; },
+                            .evict = [this, fleet](auto) { evicted.push_back(fleet); }});
   }
 
   /// How many of a fleet start, if each loads to `bytes` before the next asks.
@@ -60,9 +60,9 @@ TEST_F(Memory, NewProcessesLeaveRoomThatResumesMayUse) {
   EXPECT_EQ(node.fill("planner-", 100 * mib), 7);
   EXPECT_THAT(node.claims.back().explain(), HasSubstr("190 MiB are kept for a rack's loss"));
   EXPECT_FALSE(node.room.is_reserve_used());
-  EXPECT_TRUE(node.add("planner-").try_resume(100 * mib));
-  EXPECT_TRUE(node.add("planner-").try_resume(100 * mib));
-  EXPECT_FALSE(node.add("planner-").try_resume(100 * mib));
+  EXPECT_TRUE(node.add("planner-").request(100 * mib));
+  EXPECT_TRUE(node.add("planner-").request(100 * mib));
+  EXPECT_FALSE(node.add("planner-").request(100 * mib));
   EXPECT_TRUE(node.room.is_reserve_used());
   world.clock.run_for(1min);
   EXPECT_EQ(node.room.waiting(), 2);
@@ -114,35 +114,79 @@ TEST_F(Memory, ASmallProcessPassesAFleetThatDoesNotFit) {
 }
 
 TEST_F(Memory, RoomThatIsFreedGoesToAResumeFirst) {
-  ASSERT_TRUE(node.add("a").try_resume(600 * mib));
-  ASSERT_TRUE(node.add("b").try_resume(300 * mib));
+  ASSERT_TRUE(node.add("a").request(600 * mib));
+  ASSERT_TRUE(node.add("b").request(300 * mib));
   Claim& resume = node.add("c");
-  EXPECT_FALSE(resume.try_resume(600 * mib));
+  EXPECT_FALSE(resume.request(600 * mib));
   node.claims.pop_front();
   EXPECT_FALSE(node.add("d").try_start());
-  EXPECT_TRUE(resume.try_resume(600 * mib));
+  world.clock.run_for(1ms);
+  EXPECT_TRUE(resume.is_granted());
+}
+
+TEST_F(Memory, ASuccessorMayUseTheReserveAndCountsAsItsPredecessorWhileItLoads) {
+  ASSERT_TRUE(node.add("a").request(600 * mib));
+  Claim& successor = node.add("b");
+  ASSERT_TRUE(successor.request(300 * mib, Claim::Purpose::succession));
+  successor.on_weighed(5 * mib);
+  Claim& next = node.add("c");
+  EXPECT_FALSE(next.request(300 * mib, Claim::Purpose::succession));
+
+  world.clock.run_for(9s);
+  EXPECT_FALSE(next.is_granted());
+  world.clock.run_for(3s);
+  EXPECT_TRUE(next.is_granted());
+}
+
+TEST_F(Memory, RoomThatIsPassedOnGoesToNobodyInLine) {
+  Claim& old = node.add("a");
+  ASSERT_TRUE(old.request(600 * mib));
+  Claim& waiter = node.add("b");
+  ASSERT_FALSE(waiter.request(600 * mib));
+
+  old.pass_to({.fleet = "a", .born = [] { return 1h; }});
+  old.on_weighed(5 * mib);
+  world.clock.run_for(2s);
+
+  EXPECT_FALSE(waiter.is_granted());
 }
 
 TEST_F(Memory, GrowthEvictsTheYoungestAndNoMoreThanItMust) {
-  for (const char* name : {"a", "b", "c", "d"}) ASSERT_TRUE(node.add(name).try_resume(200 * mib));
+  for (const char* name : {"a", "b", "c", "d"}) ASSERT_TRUE(node.add(name).request(200 * mib));
   node.claims.front().on_weighed(600 * mib);
   world.clock.run_for(1min);
   EXPECT_THAT(node.evicted, ElementsAre("c", "d"));
 }
 
-TEST_F(Memory, AnOlderOneThatArrivesTakesAYoungerOnesPlaceAndKeepsIt) {
+TEST_F(Memory, AnOlderOneThatArrivesStopsAYoungerOneOnlyInItsTurn) {
   Claim& old = node.add("old");
-  ASSERT_TRUE(node.add("young").try_resume(600 * mib));
-  EXPECT_FALSE(old.try_resume(600 * mib));
-  world.clock.run_for(2s);
+  ASSERT_TRUE(node.add("young").request(600 * mib));
+  EXPECT_FALSE(old.request(600 * mib));
+  world.clock.run_for(MemoryRoom::turn - 2s);
+  EXPECT_THAT(node.evicted, ElementsAre());
+
+  world.clock.run_for(4s);
   ASSERT_THAT(node.evicted, ElementsAre("young"));
   node.claims.pop_back();
-  EXPECT_FALSE(node.add("young").try_resume(600 * mib));
-  EXPECT_TRUE(old.try_resume(600 * mib));
+  EXPECT_FALSE(node.add("young").request(600 * mib));
+  world.clock.run_for(1ms);
+  EXPECT_TRUE(old.is_granted());
+}
+
+TEST_F(Memory, OneThatCannotFitHoldsUpNoOther) {
+  ASSERT_TRUE(node.add("busy").request(600 * mib));
+  world.clock.run_for(1min);
+  ASSERT_FALSE(node.add("large").request(600 * mib));
+
+  Claim& small = node.add("small");
+  std::ignore = small.request(100 * mib);
+  world.clock.run_for(1ms);
+
+  EXPECT_TRUE(small.is_granted());
 }
 
 TEST_F(Memory, OneThatIsLargerThanItsNodeRunsAlone) {
-  EXPECT_TRUE(node.add("huge").try_resume(2000 * mib));
+  EXPECT_TRUE(node.add("huge").request(2000 * mib));
   world.clock.run_for(1min);
   EXPECT_THAT(node.evicted, ElementsAre());
   EXPECT_FALSE(node.add("other").try_start());
@@ -169,9 +213,10 @@ class Sleepers : public Memory {
     const int number = static_cast<int>(node.claims.size());
     Claim& claim = node.claims.emplace_back(
         node.room, Claim::Holder{.born = [number] { return number * 1s; },
-                                 .evict = [] { return ADD_FAILURE(), false; },
+                                 .can_stop = [] { return true; },
+                                 .evict = [](auto) { ADD_FAILURE(); },
                                  .on_admitted = [this, number] { admitted.push_back(number); }});
-    EXPECT_TRUE(claim.try_resume(10 * mib));
+    EXPECT_TRUE(claim.request(10 * mib, Claim::Purpose::sleep));
     claim.on_weighed(bytes, bytes - 10 * mib);
     claim.on_asleep();
     return claim;
@@ -230,9 +275,9 @@ TEST_F(Sleepers, OneThatDoesNotFitLetsOthersPassAndWakesOnceItIsAlone) {
 TEST_F(Sleepers, AnOverfullNodeEvictsNobodyWhileAnIdleProcessMayYetSleep) {
   Claim& idle = node.claims.emplace_back(
       node.room, Claim::Holder{.born = [] { return 0s; }, .idle_since = [] { return Instant{}; }});
-  ASSERT_TRUE(idle.try_resume(600 * mib));
+  ASSERT_TRUE(idle.request(600 * mib));
   Claim& young = node.add("young");
-  ASSERT_TRUE(young.try_resume(100 * mib));
+  ASSERT_TRUE(young.request(100 * mib));
   young.on_weighed(600 * mib);
 
   world.clock.run_for(5s);
@@ -244,7 +289,7 @@ TEST_F(Sleepers, AnOverfullNodeEvictsNobodyWhileAnIdleProcessMayYetSleep) {
 TEST_F(Sleepers, YoungerProcessesThatNeverSleepKeepOneFromWakingForOnlySoLong) {
   Claim& sleeper = add_sleeper(400 * mib);
   for (const char* name : {"elder", "middle", "youngest"})
-    ASSERT_TRUE(node.add(name).try_resume(250 * mib));
+    ASSERT_TRUE(node.add(name).request(250 * mib));
   ASSERT_FALSE(sleeper.try_wake());
 
   world.clock.run_for(4min);
@@ -253,18 +298,35 @@ TEST_F(Sleepers, YoungerProcessesThatNeverSleepKeepOneFromWakingForOnlySoLong) {
   ASSERT_THAT(node.evicted, ElementsAre("youngest"));
 
   node.claims.pop_back();
-  EXPECT_FALSE(node.add("youngest").try_resume(250 * mib));
+  EXPECT_FALSE(node.add("youngest").request(250 * mib));
   world.clock.run_for(1ms);
   EXPECT_THAT(admitted, ElementsAre(0));
 }
 
-TEST_F(Sleepers, OneThatOlderProcessesKeepFromWakingStaysInPlace) {
-  ASSERT_TRUE(node.add("elder").try_resume(700 * mib));
+TEST_F(Sleepers, AnOlderProcessThatNeverSleepsMakesWayToo) {
+  ASSERT_TRUE(node.add("elder").request(700 * mib));
   ASSERT_FALSE(add_sleeper(400 * mib).try_wake());
 
-  world.clock.run_for(1h);
+  world.clock.run_for(MemoryRoom::turn + 2s);
+  ASSERT_THAT(node.evicted, ElementsAre("elder"));
+  node.claims.pop_front();
+  world.clock.run_for(1ms);
 
-  EXPECT_THAT(node.evicted, ElementsAre());
+  EXPECT_THAT(admitted, ElementsAre(1));
+}
+
+TEST_F(Sleepers, AResumeGetsItsTurnAmongWakes) {
+  Claim& first = add_sleeper(600 * mib);
+  Claim& second = add_sleeper(600 * mib);
+  ASSERT_TRUE(first.try_wake());
+  Claim& resume = node.add("resume");
+  ASSERT_FALSE(resume.request(600 * mib));
+  ASSERT_FALSE(second.try_wake());
+
+  first.on_asleep();
+  world.clock.run_for(1ms);
+
+  EXPECT_TRUE(resume.is_granted());
   EXPECT_THAT(admitted, ElementsAre());
 }
 

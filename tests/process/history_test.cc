@@ -50,7 +50,11 @@ class LoggedHistory : public ::testing::Test {
     loop.run();
   }
   Tape new_tape() {
-    Tape tape{loop, *history, recorder, {.on_resumed = [] {}, .on_live = [] {}}};
+    Tape tape{
+        loop,
+        *history,
+        recorder,
+        {.on_resumed = [this](const Entry& entry) { resumes.push_back(entry); }, .on_live = [] {}}};
     tape.restore({});
     return tape;
   }
@@ -60,6 +64,7 @@ class LoggedHistory : public ::testing::Test {
   ShardLog log{store, ShardId{0}, Ballot{1}, {}};
   std::unique_ptr<History> history = History::create(log, ProcessId::random(), {});
   std::vector<std::uint64_t> committed;
+  std::vector<Entry> resumes;
   int checkpoints_needed = 0;
   Recorder recorder{loop,
                     *history,
@@ -368,6 +373,58 @@ TEST_F(LoggedHistory, ASleeperFollowsItsOwnersClockUntilItIsListedAgainOrTheOwne
   EXPECT_EQ(tick(9, 5001s, 11s), 11s);
   EXPECT_EQ(tick(9, 5002s, 11s, false), 11s);
   EXPECT_EQ(tick(9, 5009s), 11s);
+}
+
+Entry expiry_at(std::uint64_t offset) {
+  Entry entry;
+  entry.mutable_expired()->set_stream("j");
+  entry.mutable_expired()->set_offset(offset);
+  return entry;
+}
+
+TEST_F(LoggedHistory, ACutWithNoLifeLeavesTheLogAloneAndReachesTheProgramAtItsResume) {
+  Tape first = new_tape();
+  first.catch_up();
+  Entry written = appending("abcd");
+  first.record(written);
+  recorder.flush();
+  const std::size_t batches = history->batches().size();
+
+  history->cut({expiry_at(1)});
+  history->cut({expiry_at(3)});
+
+  EXPECT_EQ(recovered()->batches().size(), batches);
+  EXPECT_EQ(recovered()->streams().find("j")->start(), 3);
+  // The second life finds it in the first one's resume.
+  for (int life = 0; life < 2; ++life) {
+    resumes.clear();
+    Tape tape = new_tape();
+    tape.catch_up();
+    ASSERT_NE(tape.observe(Entry::kAppend, 0, [](Entry&) { ADD_FAILURE(); }), nullptr);
+    tape.catch_up();
+    recorder.flush();
+    EXPECT_EQ(resumes.at(0).cuts_size(), 0);
+    ASSERT_EQ(resumes.at(1).cuts_size(), 1);
+    EXPECT_EQ(resumes.at(1).cuts(0).offset(), 3);
+  }
+  history->append(history->remains(), {});
+  EXPECT_TRUE(recovered()->cuts().empty());
+  EXPECT_EQ(recovered()->streams().find("j")->start(), 3);
+}
+
+TEST_F(LoggedHistory, ACutDoesNotTakeWhatIsWrittenAgainAfterAGap) {
+  log_bytes("a");
+  log_bytes("bcd");
+  history->cut({expiry_at(3)});
+  store.records.erase(store.records.end() - 2);
+  store.own_status.emplace().set_era(store::unseen_rounds * store::node_id_limit);
+
+  const std::unique_ptr<History> survivor = recovered();
+  Batch later;
+  *later.add_entries() = appending("xyz");
+  survivor->append(later);
+
+  EXPECT_EQ(recovered()->streams().find("j")->start(), 1);
 }
 
 TEST_F(LoggedHistory, AProcessIsAsleepUntilItLogsAnythingButAResumeOrAMark) {

@@ -355,7 +355,7 @@ void Members::start(std::uint32_t index, Process* earlier) {
   if (earlier->state() == Standing::REMOVED)
     return shard_.create(draw_id(), history.first_base_with_limits(spec_of(index)));
   process::Base base = history.restarted(spec_of(index));
-  if (history.upgrade().is_stop()) base.set_restarts(history.restarts());
+  history.upgrade().is_stop() ? base.set_restarts(history.restarts()) : history.pass_size_to(base);
   // A command that was meant for the earlier one, such as its kill, must not reach this one.
   base.clear_origin();
   base.set_output_origin(history.output_origin());

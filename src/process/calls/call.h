@@ -34,6 +34,8 @@ struct CallState {
   std::uint64_t fingerprint = 0;
   /// The size of its operation's strings, with what it has gathered.
   std::size_t payload_bytes = 0;
+  /// The size of its outcome, once it is answered.
+  std::size_t answer_bytes = 0;
   /// Zero if it has no timeout.
   Duration allowance{};
   /// Tape::time_up when that was given, if a resume is to leave it only the rest.

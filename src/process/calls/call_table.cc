@@ -87,6 +87,7 @@ CallTable::CallTable(ProcessId process, KnownServers& servers, const SavedCalls&
   for (const SavedCall& entry : saved.calls()) {
     const Call& call = *(calls_[CallId{entry.id()}] = restore(entry));
     unanswered_bytes_ += call.payload_bytes;
+    uncollected_bytes_ += call.answer_bytes;
     if (!call.gathered) continue;
     handles_.at(call.handle).held = call.id;
     ++held_count_;
@@ -109,6 +110,7 @@ CallPtr CallTable::restore(const SavedCall& saved) const {
   if (saved.has_timed_from_ns()) call->timed_from = Duration(saved.timed_from_ns());
   if (call->is_answered) {
     call->answer = {.outcome = saved.outcome(), .pinned = FileId::parse(saved.pinned())};
+    call->answer_bytes = saved.outcome().ByteSizeLong();
     if (saved.opened() != 0) call->answer.opened = HandleId{saved.opened()};
     call->request = saved.message_request();
     call->index_request();
@@ -329,12 +331,15 @@ void CallTable::answer(Call& call, const Entry::Answered& answered) {
   }
   INVARIANT(call.payload_bytes <= unanswered_bytes_);
   unanswered_bytes_ -= std::exchange(call.payload_bytes, 0);
+  call.answer_bytes = answered.outcome().size();
+  uncollected_bytes_ += call.answer_bytes;
   call.mark_answered();
 }
 
 void CallTable::erase(CallId id) {
   const auto found = calls_.find(id);
   INVARIANT(found != calls_.end() && found->second->is_answered);
+  uncollected_bytes_ -= found->second->answer_bytes;
   calls_.erase(found);
 }
 

@@ -51,6 +51,9 @@ class CallTable {
   [[nodiscard]] std::uint64_t input_offset() const { return input_offset_; }
   [[nodiscard]] const std::string& input_digest() const { return input_digest_; }
 
+  /// Of the answers that the program has yet to take.
+  [[nodiscard]] std::size_t uncollected_bytes() const { return uncollected_bytes_; }
+
   /// EAGAIN if the program has too many calls, or too many bytes unanswered, in all.
   [[nodiscard]] Result<> check_room(std::size_t count_max = outside::calls_max) const;
   /// The same for one more call to this place, so that one which is away holds up no other.
@@ -104,6 +107,7 @@ class CallTable {
   std::size_t held_count_ = 0;
   /// The payloads of the unanswered calls.
   std::size_t unanswered_bytes_ = 0;
+  std::size_t uncollected_bytes_ = 0;
   KnownServers& servers_;
   std::uint64_t input_offset_;
   std::string input_digest_;

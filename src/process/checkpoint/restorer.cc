@@ -84,9 +84,9 @@ Restorer::Restorer(const History& history, std::shared_ptr<const outside::Spec> 
       spec_(std::move(spec)),
       origin_{history.id(), first_emulation(history)},
       is_rehearsal_(is_rehearsal),
-      is_asleep_(history.is_asleep()),
+      pages_on_demand_(history.pages_on_demand()),
       has_other_replicas_(history.log().has_other_replicas()),
-      first_count_(is_asleep_ ? 0 : history.checkpoint().first_blobs()),
+      first_count_(pages_on_demand_ ? 0 : history.checkpoint().first_blobs()),
       bypassed_count_(history.checkpoint().bypassed_blobs()),
       files_(history.checkpoint().files().begin(), history.checkpoint().files().end()) {
   for (const std::string& piece : history.checkpoint().image()) {
@@ -96,7 +96,7 @@ Restorer::Restorer(const History& history, std::shared_ptr<const outside::Spec> 
     blobs_.push_back(stored_id<BlobId>(blob));
   }
   for (const std::string& shortcut : history.checkpoint().shortcuts()) {
-    if (!is_asleep_) shortcuts_.push_back(stored_id<BlobId>(shortcut));
+    if (!pages_on_demand_) shortcuts_.push_back(stored_id<BlobId>(shortcut));
   }
   for (const auto& logged : history.batches()) {
     if (logged.batch.is_plain()) continue;
@@ -121,7 +121,7 @@ Result<Restorer::Restored> Restorer::run(Facilities& facilities, outside::Outsid
 Result<Restorer::Restored> Restorer::restore(Facilities& facilities,
                                              outside::Outside& outside) const {
   Restored restored;
-  StoreSource source(facilities, restored.files, is_asleep_);
+  StoreSource source(facilities, restored.files, pages_on_demand_);
   std::vector<BlobId> first = image_;
   std::ranges::copy(blobs_ | std::views::take(first_count_), std::back_inserter(first));
   std::ranges::copy(shortcuts_, std::back_inserter(first));

@@ -35,7 +35,7 @@ class Restorer {
   std::shared_ptr<const outside::Spec> spec_;
   kernel::Origin origin_;
   bool is_rehearsal_;
-  bool is_asleep_;
+  bool pages_on_demand_;
   bool has_other_replicas_;
   std::vector<BlobId> image_;
   /// The others that the image reaches.

@@ -128,6 +128,8 @@ std::unique_ptr<History> History::load(ShardLog& log, Saved saved) {
   std::unique_ptr<History> history(new History(log, std::move(saved)));
   history->allowance_.on_base(blobs_of(history->base_));
   history->allowance_.keep_shortcuts_of(history->checkpoint());
+  // A rehearsal's streams lack their batches.
+  if (log.ballot() != Ballot{} && history->follow_cuts()) history->write_base();
   return history;
 }
 
@@ -182,12 +184,41 @@ void History::drop_cut_chunks() {
   }
 }
 
+bool History::follow_cuts() {
+  Cuts& cuts = *base_.mutable_cuts();
+  streams_.cut(cuts);
+  // An accepted loss may have shortened a stream, and what is written there again must stay.
+  bool has_shortened = false;
+  for (Entry::Trim& cut : cuts) {
+    const Stream* stream = streams_.find(cut.stream());
+    const std::uint64_t start = stream != nullptr ? stream->start() : 0;
+    has_shortened = has_shortened || start < cut.offset();
+    cut.set_offset(std::min(start, cut.offset()));
+  }
+  const auto is_saved = [&](const Entry::Trim& cut) {
+    const auto saved = std::ranges::find(checkpoint().streams(), cut.stream(), &Stream::name);
+    return cut.offset() <= (saved == checkpoint().streams().end() ? 0 : saved->start());
+  };
+  cuts.erase(std::remove_if(cuts.begin(), cuts.end(), is_saved), cuts.end());
+  return has_shortened;
+}
+
+LogIndex History::cut(const std::vector<Entry>& expiries) {
+  Cuts& cuts = *base_.mutable_cuts();
+  for (const Entry& expiry : expiries) {
+    const auto earlier = std::ranges::find(cuts, expiry.expired().stream(), &Entry::Trim::stream);
+    (earlier != cuts.end() ? *earlier : *cuts.Add()) = expiry.expired();
+  }
+  return append(standing());
+}
+
 Checkpoint History::remains() const {
   Checkpoint remains;
   remains.set_next_batch(next_batch());
   remains.set_count(checkpoint().count());
   remains.set_wall_ns(checkpoint().wall_ns());
   remains.set_resumes(checkpoint().resumes());
+  remains.set_resident_bytes(checkpoint().resident_bytes());
   streams_.save(*remains.mutable_streams());
   std::ranges::for_each(*remains.mutable_streams(), drop_unfinished_write);
   *remains.mutable_servers() = checkpoint().servers();
@@ -337,6 +368,7 @@ Base History::restarted(const outside::Spec& spec) const {
 Base History::successor() const {
   INVARIANT(is_at(Upgrade::REACHED) && batches_.empty());
   Base base = next_base(upgrade().spec());
+  pass_size_to(base);
   base.set_running_ns(base_.running_ns());
   *base.mutable_earlier_retention() = retention();
   const bool keeps_leftovers = pass_on_leftovers(*base.mutable_checkpoint()->mutable_streams(),
@@ -484,6 +516,7 @@ LogIndex History::append(Checkpoint checkpoint, Standing standing) {
       superseded.push_back(logged.index);
     }
   }
+  follow_cuts();
   drop_cut_chunks();
   write_base();
   log_.forget(superseded);

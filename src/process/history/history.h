@@ -88,9 +88,15 @@ class History {
   }
   [[nodiscard]] std::size_t batch_bytes() const { return batch_bytes_; }
   [[nodiscard]] const Streams& streams() const { return streams_; }
+  /// Those that `streams` has had, and that the next life must make once it has replayed the log.
+  [[nodiscard]] const Cuts& cuts() const { return base_.cuts(); }
   /// It fell asleep at its checkpoint, and nothing has happened since but resumes and marks.
   [[nodiscard]] bool is_asleep() const;
-  /// The memory that a resume needs.
+  /// It has slept lately, so a restore brings back only the pages that it touches.
+  [[nodiscard]] bool pages_on_demand() const {
+    return checkpoint().has_asleep_bytes() || checkpoint().is_mostly_absent();
+  }
+  /// The memory that a resume needs, or the start of a program that replaces another.
   [[nodiscard]] std::uint64_t bytes_to_resume() const {
     return is_asleep() ? checkpoint().asleep_bytes() : checkpoint().resident_bytes();
   }
@@ -133,6 +139,11 @@ class History {
   /// The same with another program, whose files are on a quorum.
   [[nodiscard]] Base restarted(const outside::Spec& spec) const;
 
+  /// That process takes this one's place, and is expected to need as much memory.
+  void pass_size_to(Base& next) const {
+    next.mutable_checkpoint()->set_resident_bytes(checkpoint().resident_bytes());
+  }
+
   /// Takes what `later` has, if that has the same base and goes on from the same batches. A replay
   /// that is under way then goes on too. Otherwise it changes neither.
   [[nodiscard]] bool extend_to(History& later);
@@ -148,11 +159,13 @@ class History {
   LogIndex append(Standing standing) { return append(checkpoint(), std::move(standing)); }
   /// Sets the limits that `change` has. False if that changes nothing.
   bool retain(const outside::Retention& change);
+  /// Applies expiries to one that has no life, and leaves its log as a replay needs it.
+  LogIndex cut(const std::vector<Entry>& expiries);
   /// A fleet adopts it.
   LogIndex join_fleet(std::uint64_t fleet);
   LogIndex append(const Launch& launch);
   LogIndex mark_outdated();
-  /// With the memory that it still holds. The next checkpoint undoes it.
+  /// With the memory that it still holds.
   LogIndex mark_asleep(std::uint64_t bytes);
   /// With the memory that it has come to hold since its checkpoint.
   LogIndex note_weight(std::uint64_t bytes);
@@ -175,6 +188,8 @@ class History {
   /// What an upgrade and a restart both pass on.
   [[nodiscard]] Base next_base(const outside::Spec& spec) const;
   void drop_cut_chunks();
+  /// True if it has had to shorten one.
+  bool follow_cuts();
   void write_base();
   LogIndex write_batch(std::uint64_t number, const EncodedBatch& batch,
                        const std::vector<BlobId>& blobs);

@@ -139,6 +139,13 @@ void Streams::save(StreamList& saved) const {
   for (const auto& [name, stream] : streams_) *saved.Add() = stream;
 }
 
+void Streams::cut(const Cuts& cuts) {
+  for (const Entry::Trim& cut : cuts) {
+    if (const auto found = streams_.find(cut.stream()); found != streams_.end())
+      trim(found->second, cut.offset());
+  }
+}
+
 void Streams::apply(const Entry& entry) {
   const auto named = [&](const std::string& name) -> Stream& {
     const auto [place, is_new] = streams_.try_emplace(name);

@@ -10,6 +10,7 @@
 
 namespace perdure::process {
 
+using Cuts = google::protobuf::RepeatedPtrField<Entry::Trim>;
 using StreamList = google::protobuf::RepeatedPtrField<Stream>;
 
 /// A range of one stream, cut out on the loop and read off it.
@@ -47,6 +48,8 @@ class Streams {
   void erase(std::string_view name) { streams_.erase(std::string(name)); }
   /// Acts on an append, a trim or an expiry, and ignores any other entry.
   void apply(const Entry& entry);
+  /// Ignores any of a stream that it lacks.
+  void cut(const Cuts& cuts);
   /// Lets go of the bytes that `seal` has moved into blobs, in an earlier copy of these streams.
   void adopt(const StreamList& sealed);
 

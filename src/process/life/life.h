@@ -52,6 +52,8 @@ class Life {
     /// It has been weighed, and runs no more until `may_wake` gives true, or `on_admitted`.
     std::function<void()> on_asleep = [] {};
     std::function<bool()> may_wake = [] { return true; };
+    /// The most memory that its node could give it, or 0 if that is not known.
+    std::uint64_t node_bytes = 0;
     /// A rehearsal has come as far as it can. It is called inside the life's job.
     std::function<void()> on_rehearsed = [] {};
   };
@@ -258,6 +260,8 @@ class Life {
     return outside_.clocks().alarm() || holds_host_locks_ || outside_.calls().has_long_wait() ||
            history_.failures_in_a_row() > 0;
   }
+  /// Replies come while the program does not run, and faster than it is weighed.
+  [[nodiscard]] bool have_replies_piled_up() const;
   /// Parks a program that holds more of the host's memory than it may.
   void weigh();
 
@@ -267,6 +271,8 @@ class Life {
   /// The last word before the program runs. It is then awake.
   [[nodiscard]] bool may_run();
   void refill_if_long_awake();
+  /// So that a resume brings back no pages that it has done without.
+  void describe_sleep(Checkpoint& checkpoint) const;
 
   /// Holds a program that is at its upgrade point, and ends the life there.
   void follow_upgrade();
@@ -332,7 +338,8 @@ class Life {
   Wish wish_ = Wish::none;
   Instant ran_at_ = facilities_.loop.now();
   /// Set while it is brought only the pages that it touches.
-  std::optional<Instant> woke_at_;
+  std::optional<Instant> woke_at_ =
+      history_.pages_on_demand() ? std::optional(ran_at_) : std::nullopt;
   Instant stirred_at_ = facilities_.loop.now();
   /// Of the last `check_on_program`.
   Instant checked_at_;
@@ -351,6 +358,8 @@ class Life {
   LockKeeper& lock_keeper_ = outside_.lock_keeper();
   OutputPace pace_{facilities_.loop, [this] { checkpointer_.request(); }};
   Weight weight_;
+  /// Those that it had yet to collect when it was last weighed.
+  std::uint64_t weighed_reply_bytes_ = 0;
   /// Operators' commands that wait for the life to settle.
   std::vector<Task> inputs_;
   /// How the program ended. The life goes on until its last writes are answered.

@@ -66,6 +66,12 @@ void Life::refill_if_long_awake() {
   for (guest::PageKeeper* keeper : kernel_->page_keepers()) keeper->refill();
 }
 
+void Life::describe_sleep(Checkpoint& checkpoint) const {
+  if (!kernel_ || weight_.absent_bytes() == 0) return;
+  if (is_asleep()) return checkpoint.set_asleep_bytes(held_bytes());
+  checkpoint.set_is_mostly_absent(woke_at_ && weight_.absent_bytes() > weight_.whole_bytes() / 2);
+}
+
 void Life::follow_sleep() {
   // It has been restored asleep.
   if (sleep_ != Sleep::awake && is_unweighed_) weigh();

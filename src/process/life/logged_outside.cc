@@ -10,7 +10,12 @@ LoggedOutside::LoggedOutside(Facilities& facilities, Uploads& uploads, const His
       recorder_(recorder),
       events_(std::move(events)),
       tape_(facilities.loop, history, recorder,
-            {.on_resumed = [this] { has_changed_ = true; }, .on_live = [this] { go_live(); }}),
+            {.on_resumed =
+                 [this](const Entry& resume) {
+                   streams_.on_resumed(resume);
+                   has_changed_ = true;
+                 },
+             .on_live = [this] { go_live(); }}),
       upgrade_point_(history.upgrade(), events_.on_first_change),
       host_(facilities.snapshots, history, tape_, lock_keeper_,
             {events_.resident_bytes, events_.on_lost,
@@ -46,6 +51,7 @@ void LoggedOutside::save(Image& image, CheckpointWriter::Draft& draft) {
   draft.checkpoint.set_messages_held(takes_.held());
   draft.checkpoint.set_messages_acknowledged(takes_.acknowledged());
   control_.save(draft.checkpoint);
+  events_.describe_sleep(draft.checkpoint);
   draft.checkpoint.set_boot_lead_ns(tape_.boot_lead().count());
   draft.checkpoint.set_away_ns(tape_.position().away_ns());
   draft.checkpoint.set_resumes(tape_.position().resumes());

@@ -28,6 +28,7 @@ class LoggedOutside {
     std::function<void()> on_first_change;
     /// The host has failed it, and nothing that the program does next may count.
     std::function<void(std::string)> on_lost;
+    std::function<void(Checkpoint&)> describe_sleep;
   };
 
   LoggedOutside(Facilities& facilities, Uploads& uploads, const History& history,

@@ -50,6 +50,7 @@ class LoggedStreams final : public outside::Output {
   [[nodiscard]] std::string_view acceptable_part_of(std::string_view output) const;
   /// Acts on an entry with such output, an expiry or a new limit.
   void apply(const Entry& event);
+  void on_resumed(const Entry& resume) { streams_.cut(resume.cuts()); }
 
   /// The events that would bring the streams into line with the history's Retention.
   [[nodiscard]] std::vector<Entry> retention_events() const;

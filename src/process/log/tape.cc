@@ -72,7 +72,7 @@ bool Tape::catch_up() {
   bool has_moved = false;
   while (has_entries() && is_resume(peek()) && peek().step() == position_.step()) {
     if (take() == nullptr) return true;
-    events_.on_resumed();
+    events_.on_resumed(taken_);
     has_moved = true;
   }
   if (has_entries() || divergence_) return has_moved;
@@ -94,8 +94,9 @@ void Tape::go_live() {
     entry.set_started(outside::emulation_version);
     entry.set_earlier_away_ns(history_.earlier_away(loop_.wall_time()).count());
   }
+  *entry.mutable_cuts() = history_.cuts();
   record(entry);
-  events_.on_resumed();
+  events_.on_resumed(entry);
   events_.on_live();
 }
 

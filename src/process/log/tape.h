@@ -23,7 +23,7 @@ class Tape {
  public:
   struct Events {
     /// The process has started or been resumed, in the log or just now.
-    std::function<void()> on_resumed;
+    std::function<void(const Entry&)> on_resumed;
     /// The log is used up, and the resume has been recorded. It may come inside a step.
     std::function<void()> on_live;
   };
