@@ -41,6 +41,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Mapping, running and holding large files](large-files.md)
 - [One copy of a large file for each node, read as it is used](lazy-files.md)
 - [Letting idle processes sleep in place](sleep.md)
+- [One line for a node's memory](one-line-for-memory.md)
 - [Uploading libraries once, and reading them back as they are used](libraries.md)
 - [No shared mapping misses a write in silence](shared-mappings.md)
 - [The log's share of a resume, and of memory](log-resume.md)
