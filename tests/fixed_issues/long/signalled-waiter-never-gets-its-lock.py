@@ -1,27 +1,21 @@
 #!/usr/bin/python3
-"""Waiters for a file lock are served oldest first, and locks act as on Linux, where a waiter that
-handles a signal still gets its share. Four workers take turns at one flock for 12 s, and hold it
-for 0.1 s. One has a timer that ticks ten times a second, with SA_RESTART, so it never sees its wait
-end. Right: that worker gets at least a quarter as many turns as the others do. The control has no
-timer."""
+"""Waiters for a file lock are served oldest first, so a waiter that handles a signal still gets its
+share. Four workers take turns at one flock for 12 s, and hold it for 0.1 s. One has a timer that
+ticks ten times a second, with SA_RESTART, so it never sees its wait end. Right: that worker gets at
+least a quarter as many turns as the others do. The control has no timer."""
 
 
 from known_case import (
     CONTROL,
     C_HEAD,
     MOUNT,
-    TMP,
     build,
     ended,
-    native,
-    need,
-    output,
     perdure,
     put,
     reach,
     start,
     verdict,
-    write,
 )
 
 worker = build(
@@ -45,13 +39,10 @@ int main(int count, char** words) {
 )
 commands = [worker + ["tick"] * (not CONTROL), worker, worker, worker]
 perdure("up", "--nodes", 4, "--queue", 0, "--ledger", 0)
-own = [native(command) for command in commands]
 for i, command in enumerate(commands):
     start(f"worker-{i}", command, *MOUNT)
     reach(f"worker-{i}")
-write(TMP + "/native/go", "")
 put("go")
-linux = [output(one).split()[1:] for one in own]
 durable = [ended(f"worker-{i}").split() for i in range(4)]
 
 
@@ -63,5 +54,4 @@ def show(results):
     return f"turns {[int(one[0]) for one in results]}, and the first worker waited up to {results[0][1]} s"
 
 
-need(fair(linux), "Linux starved it too: " + show(linux))
-verdict(fair(durable), f"Perdure: {show(durable)}; Linux: {show(linux)}")
+verdict(fair(durable), show(durable))
