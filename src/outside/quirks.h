@@ -204,6 +204,8 @@ inline constexpr Quirk refused_journal_holes{.until = 4};
 inline constexpr Quirk fenced_sqlite_stats{.until = 4};
 /// A place in a folder was a count, which meant something else to another opening.
 inline constexpr Quirk counted_places{.until = 4};
+/// A lease's renewal waited until writes that had returned were stored.
+inline constexpr Quirk renewals_behind_bursts{.until = 6};
 /// Bytes that were read ahead outlasted a sleep, a signal and a reading of the clock.
 inline constexpr Quirk reads_ahead_of_clock{.until = 4};
 /// A program on trial did not look first whether it could rename, link or make a file.
