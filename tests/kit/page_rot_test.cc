@@ -218,6 +218,19 @@ TEST_F(PageRot, AVacuumAcceptsAChangeByHandAndTheNextStartSealsIt) {
   expect_rot_is_noticed(file);
 }
 
+TEST_F(PageRot, OneThatIsLargerThanSqlitesCacheGetsASealOnEveryPage) {
+  add_notes(20, 1 << 20);
+  run_in_plain_sqlite(file, "VACUUM");
+  const std::string truth = notes_in(file).value();
+
+  ledger.restart();
+  EXPECT_THAT(life.call(root, balance("b")), HasNumbers(7));
+  ledger.stop();
+
+  EXPECT_TRUE(notes_in(file) == truth);
+  expect_rot_is_noticed(file);
+}
+
 TEST_F(PageRot, ADatabaseWithNoSealsIsCheckedWholeBeforeItGetsThem) {
   add_notes(40, 1 << 20);
   run_in_plain_sqlite(file, "VACUUM");

@@ -140,6 +140,7 @@ class alignas(8) File : public sqlite3_file {
   [[nodiscard]] bool is_sealed() const { return main_->is_sealed_; }
 
   void leave_commits_unsynced(bool leaves) { leaves_unsynced_ = leaves; }
+  void seal_all_writes(bool seals) { seals_all_writes_ = seals; }
 
   // A failure comes again when that page is wanted.
   void cache(Offset offset, Offset size) {
@@ -248,8 +249,9 @@ class alignas(8) File : public sqlite3_file {
     if (!number) return SQLITE_IOERR_WRITE;
     Page page = Page::of(bytes);
     if (*number == 1 && page.has_seal()) main_->is_sealed_ = true;
-    if (is_sealed()) page.seal(*number);
-    if (is_sealed() && is_log()) {
+    const bool seals = is_sealed() || main_->seals_all_writes_;
+    if (seals) page.seal(*number);
+    if (seals && is_log()) {
       main_->transaction_.changes.push_back({*number, page.checksum[0]});
       if (*number == 1) main_->transaction_.commit = page.commit();
     }
@@ -412,6 +414,7 @@ class alignas(8) File : public sqlite3_file {
   Transaction transaction_;
   bool is_table_synced_ = false;
   bool leaves_unsynced_ = false;
+  bool seals_all_writes_ = false;
   /// Those that it has cached, while it does so.
   std::optional<std::set<Offset>> spans_;
   /// As last read. No other connection can start the log over until this one changes its locks.
@@ -488,6 +491,8 @@ bool is_sealed(sqlite3_file* main) { return File::of(main).is_sealed(); }
 void leave_commits_unsynced(sqlite3_file* main, bool leaves) {
   File::of(main).leave_commits_unsynced(leaves);
 }
+
+void seal_all_writes(sqlite3_file* main, bool seals) { File::of(main).seal_all_writes(seals); }
 
 void warm_cache(sqlite3_file* main, std::int64_t bytes_max) {
   File& file = File::of(main);

@@ -25,6 +25,10 @@ inline constexpr int seal_bytes = 16;
 /// Of a main file that this VFS has opened, as of the connection's last transaction.
 [[nodiscard]] bool is_sealed(sqlite3_file* main);
 
+/// While this is set, each page that is written gets a seal, even before the first page has one.
+/// It is for a transaction that replaces every page of a database which has none.
+void seal_all_writes(sqlite3_file* main, bool seals);
+
 /// Brings a main file of at most so many bytes into the kernel's cache, in one read. The first
 /// reads of a larger one bring in what is around them: page by page, a busy server's start waited
 /// for its disk a thousand times.
