@@ -340,6 +340,8 @@ inline constexpr Quirk reads_ahead_of_writes{.until = 6};
 inline constexpr Quirk charged_leftovers{.until = 6};
 /// A write that lacked room failed though an expiry or a higher limit was due.
 inline constexpr Quirk retention_by_ticks{.until = 6};
+/// Open folders and made-up files could hold more than a checkpoint can.
+inline constexpr Quirk unbounded_buffers{.until = 6};
 
 // Version 6 (release 0.4.0): calls and sockets.
 
