@@ -15,6 +15,9 @@ using liveness::heartbeat_ticks;
 /// node has a different such member for nearly every shard. It must still keep up, by `lag_ticks`.
 inline constexpr Ticks feed_ticks = 2 * heartbeat_ticks;
 
+/// A transfer is still under way for so long after its last sign, since TCP stalls on a full link.
+inline constexpr Ticks transfer_ticks = liveness::hang_ticks;
+
 /// How long a candidate waits for a preferred one that it has not heard from since it started.
 inline constexpr Ticks latecomer_ticks = ticks(1s);
 /// The same for a preferred one that is up. It differs so that two do not stand at once.

@@ -17,8 +17,7 @@ constexpr std::size_t noted_bytes_min = 16 << 20;
 
 }  // namespace
 
-Fetcher::Fetcher(io::Network& network, const Options& options, const Mesh& mesh,
-                 BlobStore& blob_store)
+Fetcher::Fetcher(io::Network& network, const Options& options, Mesh& mesh, BlobStore& blob_store)
     : network_(network), options_(options), mesh_(mesh), blob_store_(blob_store) {}
 
 void Fetcher::want(BlobId id) {
@@ -95,7 +94,7 @@ void Fetcher::ask(NodeId node, Source& source) {
       source.link->start({
           .on_message = [this, node](std::string_view message) { on_message(node, message); },
           .on_close = [this, node](const Error&) { reset(node); },
-          .on_progress = [&source](io::Progress) { source.idle = 0; },
+          .on_progress = [this, node](io::Progress) { on_bytes(node); },
       });
     }
     wire::BlobRequest request;
@@ -105,11 +104,16 @@ void Fetcher::ask(NodeId node, Source& source) {
   }
 }
 
+void Fetcher::on_bytes(NodeId node) {
+  sources_.at(node).idle = 0;
+  mesh_.on_blob_bytes(node);
+}
+
 void Fetcher::on_message(NodeId node, std::string_view message) {
   Source& source = sources_.at(node);
   const auto taken = source.receiver.take(message);
   if (!taken || source.asked.empty()) return reset(node);
-  source.idle = 0;
+  on_bytes(node);
   if (!*taken) return;
   const Blob& blob = (*taken)->blob;
   if (blob.id != source.asked.front()) return reset(node);

@@ -14,7 +14,7 @@ namespace perdure::store {
 /// sets the pace, so nothing queues towards a slow node.
 class Fetcher {
  public:
-  Fetcher(io::Network& network, const Options& options, const Mesh& mesh, BlobStore& blob_store);
+  Fetcher(io::Network& network, const Options& options, Mesh& mesh, BlobStore& blob_store);
 
   /// Asks each source in turn, the quickest first, again and again, for as long as the blob store
   /// misses the blob.
@@ -53,11 +53,12 @@ class Fetcher {
   void try_next_source(BlobId id);
   [[nodiscard]] Ticks expected_wait(NodeId node) const;
   void ask(NodeId node, Source& source);
+  void on_bytes(NodeId node);
   void on_message(NodeId node, std::string_view message);
 
   io::Network& network_;
   const Options& options_;
-  const Mesh& mesh_;
+  Mesh& mesh_;
   BlobStore& blob_store_;
   Ticks now_ = 0;
   /// For each blob that is sought, the sources that this round has tried.

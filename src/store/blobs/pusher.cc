@@ -1,5 +1,8 @@
 #include "store/blobs/pusher.h"
 
+#include <algorithm>
+#include <array>
+
 #include "store/blobs/blobs.pb.h"
 
 namespace perdure::store {
@@ -31,6 +34,8 @@ bool Pusher::push(NodeId peer, Transfer transfer) {
         .on_message = [this, route](std::string_view message) { on_receipt(route, message); },
         .on_close = [this, route](const Error&) { on_close(route); },
         .on_drained = [&outlet] { outlet.sender->on_drained(); },
+        .on_progress = [this,
+                        &outlet](io::Progress) { outlet.moves_until = now_ + transfer_ticks; },
     });
   }
   outlet.unanswered.insert(transfer.blob.id);
@@ -41,6 +46,14 @@ bool Pusher::push(NodeId peer, Transfer transfer) {
 bool Pusher::is_idle(NodeId peer, Urgency urgency) const {
   const auto outlet = outlets_.find({peer, urgency == Urgency::bulk});
   return outlet == outlets_.end() || outlet->second.unanswered.empty();
+}
+
+bool Pusher::is_under_way(NodeId peer, BlobId id) const {
+  return std::ranges::any_of(std::array{false, true}, [&](bool is_bulk) {
+    const auto outlet = outlets_.find({peer, is_bulk});
+    return outlet != outlets_.end() && now_ < outlet->second.moves_until &&
+           outlet->second.unanswered.contains(id);
+  });
 }
 
 void Pusher::reset(NodeId peer) {

@@ -32,6 +32,8 @@ class Pusher {
   [[nodiscard]] bool push(NodeId peer, Transfer transfer);
   /// Whether every such push to the peer has been stored or given up.
   [[nodiscard]] bool is_idle(NodeId peer, Urgency urgency) const;
+  /// Whether that push is unanswered, on a slow link that has lately moved.
+  [[nodiscard]] bool is_under_way(NodeId peer, BlobId id) const;
   /// The links to `peer` may be dead.
   void reset(NodeId peer);
   void tick() { ++now_; }
@@ -45,6 +47,7 @@ class Pusher {
     std::optional<BlobSender> sender;
     std::set<BlobId> unanswered;
     Ticks paused_until = 0;
+    Ticks moves_until = 0;
   };
 
   void on_receipt(Route route, std::string_view message);

@@ -415,7 +415,15 @@ void Replicator::offer_old_pushes() {
        overdue_.pop_front()) {
     const auto spread = spreads_.find(overdue_.front().second);
     if (spread == spreads_.end()) continue;
-    for (auto& [peer, target] : spread->second.targets) offer(spread->first, peer, target);
+    bool is_under_way = false;
+    for (auto& [peer, target] : spread->second.targets) {
+      if (!target.offered && pusher_.is_under_way(peer, spread->first)) {
+        is_under_way = true;
+      } else {
+        offer(spread->first, peer, target);
+      }
+    }
+    if (is_under_way) overdue_.emplace_back(now_, spread->first);
     wake_();
   }
 }

@@ -59,7 +59,8 @@ class Election {
   /// The log has taken entries.
   void on_progress() { idle_ticks_ = 0; }
   [[nodiscard]] Ticks idle_ticks() const { return idle_ticks_; }
-  void tick();
+  /// A claim is not stuck while it `awaits_transfer`, or a link to a voter is clogged.
+  void tick(bool awaits_transfer);
 
  private:
   /// The holder of a quorum's promise has resigned in our favour, so no pre-vote is needed.

@@ -311,11 +311,21 @@ bool Intake::step(bool urgent) {
   return std::exchange(has_progressed_, false);
 }
 
+bool Intake::awaits_transfer() const {
+  if (is_paused_ || staged_ == queue_.size()) return false;
+  const auto is_sending = [&](NodeId node) { return mesh_.is_sending_blobs(node); };
+  const auto is_denied = [&](BlobId id) { return blob_store_.has_denied(id, *source_); };
+  const auto is_missed = [&](BlobId id) { return blob_store_.misses(id); };
+  const auto& blobs = queue_[staged_].entry.blobs();
+  return (is_sending(*source_) || std::ranges::any_of(holders(), is_sending)) &&
+         std::ranges::any_of(blobs, is_missed) && std::ranges::none_of(blobs, is_denied);
+}
+
 void Intake::tick() {
   just_asked_.reset();
   // The blob that we wait for may have been trimmed, and only an owner's feed is sure to say so.
   const bool is_in_the_dark = !queue_.empty() && (feed_ended_ || queue_.back().leading == Ballot{});
-  if (is_in_the_dark && ++waited_ >= blob_wait_ticks) stop();
+  if (is_in_the_dark && !awaits_transfer() && ++waited_ >= blob_wait_ticks) stop();
 }
 
 }  // namespace perdure::store

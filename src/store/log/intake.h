@@ -29,6 +29,9 @@ class Intake {
   /// After a step: whether some entry waits for its blobs.
   [[nodiscard]] bool is_held_up() const { return !queue_.empty(); }
 
+  /// It is held up by blobs that no source has denied, while their holders are sending some.
+  [[nodiscard]] bool awaits_transfer() const;
+
   /// Whether a `step` has anything to do.
   [[nodiscard]] bool has_work() const;
 

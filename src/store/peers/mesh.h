@@ -75,6 +75,12 @@ class Mesh {
   /// 0 if it has not been heard since this node started.
   [[nodiscard]] std::uint64_t boot_of(NodeId node) const;
   [[nodiscard]] bool connected(NodeId node) const;
+  /// Packets to it or from it wait behind long ones on a slow link, so all that is asked of it
+  /// takes longer.
+  [[nodiscard]] bool is_clogged(NodeId node) const;
+  /// Whether bytes of blobs have lately come from it, of which `on_blob_bytes` is told.
+  [[nodiscard]] bool is_sending_blobs(NodeId node) const;
+  void on_blob_bytes(NodeId node);
   /// All the rest of the site.
   [[nodiscard]] std::vector<NodeId> other_nodes() const;
 
@@ -136,6 +142,10 @@ class Mesh {
     bool outbox_is_due = false;
     /// When something last left for it.
     Ticks sent = 0;
+    /// Part of a packet has come since the last whole one.
+    bool is_in_mid_packet = false;
+    Ticks clogged_until = 0;
+    Ticks sends_blobs_until = 0;
 
     /// It is to get fast heartbeats.
     bool is_close = true;
