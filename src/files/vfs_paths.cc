@@ -149,6 +149,8 @@ Result<FileRef> Vfs::open(const Caller& caller, PathAt path, int flags, std::uin
     place.is_temporary = is_temporary;
     return open_at(parts_->services, walk, place, flags, mode);
   }));
+  if (const auto* fixed = dynamic_cast<FixedFile*>(file.get()); fixed && (flags & O_PATH) == 0)
+    TRY(fixed->check_room_to_buffer());
   caller.memo.hold(key, file);
   return file;
 }

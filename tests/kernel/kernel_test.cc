@@ -94,6 +94,47 @@ TEST(Limits, AllocationStopsAtTheMemoryLimit) {
   EXPECT_EQ(run.finish(), (Outcome{0, "3 blocks of 16 MiB\n"}));
 }
 
+TEST(Limits, OpenFoldersAndMadeUpFilesHoldNoMoreThanTheMemoryLimit) {
+  for (const char* kind : {"folder", "text"}) {
+    const auto run_with = [&](std::size_t crash_every) {
+      Process run({"/usr/bin/python3", "-Sc", R"(
+import errno, mmap, os, resource, sys
+resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096))
+os.mkdir("/tmp/many")
+for number in range(256):
+    os.mkdir(f"/tmp/many/{number:0250}")
+regions = [mmap.mmap(-1, 1, mmap.MAP_PRIVATE, 1 + 2 * (number % 2)) for number in range(1500)]
+def hold():
+    if sys.argv[1] == "folder":
+        listing = os.scandir("/tmp/many")
+        next(listing)
+        return listing
+    text = open("/proc/self/maps", "rb", 0)
+    text.read(1)
+    return text
+held = []
+try:
+    while len(held) < 4000:
+        held.append(hold())
+except OSError as error:
+    print(errno.errorcode[error.errno], len(held))
+del held[:2]
+hold()
+)",
+                   kind});
+      run.spec.set_memory_bytes_max(64 << 20);
+      run.crash_every = crash_every;
+      return run.finish();
+    };
+
+    const Outcome outcome = run_with(0);
+
+    EXPECT_EQ(outcome.status, 0) << kind;
+    EXPECT_THAT(outcome.output, ::testing::StartsWith("ENOMEM ")) << kind;
+    EXPECT_EQ(run_with(1501), outcome) << kind;
+  }
+}
+
 TEST(Limits, MemoryThatIsNotTouchedDoesNotCount) {
   Process run(scenario("reserve"));
   run.spec.set_memory_bytes_max(64 << 20);

@@ -16,6 +16,7 @@ void KernelFile::add_kind(Restorer& restorer, Services& services) {
   NamedFile::add_kind(restorer, services, kernel_kind, [](Opening opening, const auto& saved) {
     auto file = std::make_shared<KernelFile>(std::move(opening));
     file->content_ = saved.content();
+    file->note_text(file->content_.size());
     return file;
   });
 }
@@ -26,7 +27,9 @@ Result<std::string> KernelFile::read_at(Memo&, std::uint64_t offset, std::size_t
   if (offset == 0 || content_.empty()) {
     const std::optional<KernelTree::Node> node = services().kernel_tree->find(path().text());
     if (!node) return fail(ESRCH);
+    TRY(check_room_to_buffer());
     content_ = node->text();
+    note_text(content_.size());
   }
   return offset < content_.size() ? content_.substr(offset, size) : "";
 }

@@ -8,7 +8,9 @@ constexpr std::string_view fixed_kind = "fixed";
 }  // namespace
 
 FixedFile::FixedFile(Opening opening, std::string content)
-    : NamedFile(std::move(opening)), content_(std::move(content)) {}
+    : NamedFile(std::move(opening)), content_(std::move(content)) {
+  note_text(content_.size());
+}
 
 void FixedFile::add_kind(Restorer& restorer, Services& services) {
   NamedFile::add_kind(restorer, services, fixed_kind, [](Opening opening, const auto& saved) {

@@ -25,12 +25,12 @@ Result<const Entry*> Listing::peek(const Fetch& fetch, std::uint64_t own_inode,
                                    bool hides_links) {
   if (is_lost_) return fail(EOVERFLOW);
   if (!started_) {
-    entries_ = {{".", DT_DIR, own_inode}, {"..", DT_DIR, own_inode}};
+    set_entries({{".", DT_DIR, own_inode}, {"..", DT_DIR, own_inode}});
     started_ = true;
   }
   for (;;) {
-    for (; to_skip_ > 0 && !entries_.empty(); --to_skip_) entries_.pop_front();
-    for (; sought_ != 0 && !entries_.empty(); entries_.pop_front()) {
+    for (; to_skip_ > 0 && !entries_.empty(); --to_skip_) pop();
+    for (; sought_ != 0 && !entries_.empty(); pop()) {
       if (lies_behind(sought_, entries_.front().name)) sought_ = 0;
     }
     if (!entries_.empty()) return &entries_.front();
@@ -54,8 +54,21 @@ void Listing::take(Page page, std::vector<Entry> extra, bool hides_links) {
     return std::pair(std::string_view(entry.name), hides_links && entry.type == DT_LNK);
   });
   const auto repeats = std::ranges::unique(page.entries, {}, &Entry::name);
-  entries_.assign(std::move_iterator(page.entries.begin()), std::move_iterator(repeats.begin()));
+  set_entries({std::move_iterator(page.entries.begin()), std::move_iterator(repeats.begin())});
   after_ = last;
+}
+
+void Listing::set_entries(std::deque<Entry> entries) {
+  entries_ = std::move(entries);
+  entry_bytes_ = 0;
+  for (const Entry& entry : entries_) entry_bytes_ += place_bytes + entry.name.size();
+}
+
+std::string Listing::pop() {
+  std::string name = std::move(entries_.front().name);
+  entries_.pop_front();
+  entry_bytes_ -= place_bytes + name.size();
+  return name;
 }
 
 std::optional<std::uint64_t> Listing::count_of(std::uint64_t place) const {
@@ -75,8 +88,7 @@ std::uint64_t Listing::advance(std::uint64_t place, RecentNames* recent) {
 }
 
 std::uint64_t Listing::advance_count(std::uint64_t place) {
-  std::string name = std::move(entries_.front().name);
-  entries_.pop_front();
+  std::string name = pop();
   if (place < forgotten_ || place - forgotten_ > passed_.size()) {
     passed_.clear();
     passed_bytes_ = 0;
@@ -113,7 +125,7 @@ void Listing::seek(std::uint64_t place, const RecentNames* recent) {
   const std::uint64_t dots = name == "." || name == ".." ? name.size() : 0;
   // seekdir(3) gives no error, so the next read must.
   is_lost_ = has_dropped_ && place > 0 && place <= forgotten_;
-  entries_.clear();
+  set_entries({});
   finished_ = false;
   started_ = is_known && dots == 0;
   after_ = started_ ? name : "";
@@ -137,7 +149,7 @@ SavedListing Listing::save() const {
 
 Result<> Listing::restore(const SavedListing& saved) {
   const std::vector<Entry> entries = TRY(host::parse_entries(saved.entries()));
-  entries_.assign(entries.begin(), entries.end());
+  set_entries({entries.begin(), entries.end()});
   after_ = saved.after();
   started_ = saved.started();
   finished_ = saved.finished();

@@ -46,11 +46,16 @@ class Listing {
   /// folder, `peek` fails with EOVERFLOW until the next seek.
   void seek(std::uint64_t place, const RecentNames* recent);
 
+  /// No less than `save` gives, and the same after a `restore`.
+  [[nodiscard]] std::size_t bytes() const { return entry_bytes_ + passed_bytes_; }
   [[nodiscard]] SavedListing save() const;
   Result<> restore(const SavedListing& saved);
 
  private:
   void take(Page page, std::vector<host::Entry> extra, bool hides_links);
+  void set_entries(std::deque<host::Entry> entries);
+  /// Gives the name of the next entry, and drops that.
+  std::string pop();
   void remember(std::string name);
   /// Places as counts: they count the entries for as long as the folder does not change.
   std::uint64_t advance_count(std::uint64_t place);
@@ -58,6 +63,7 @@ class Listing {
   [[nodiscard]] std::optional<std::uint64_t> count_of(std::uint64_t place) const;
 
   std::deque<host::Entry> entries_;
+  std::size_t entry_bytes_ = 0;
   std::string after_;
   bool started_ = false;
   bool finished_ = false;

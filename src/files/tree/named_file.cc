@@ -11,6 +11,11 @@
 namespace perdure::files {
 namespace {
 
+/// Within these, the limit on memory decides. With full pipes and sockets, a checkpoint could hold
+/// little more.
+constexpr std::uint64_t buffered_bytes_assured = 64 << 20;
+constexpr std::uint64_t buffered_bytes_max = 1 << 30;
+
 RecentNames* recent_names_of(const Services& services) {
   return services.has(quirk::counted_places) ? nullptr : services.recent_names;
 }
@@ -29,6 +34,25 @@ NamedFile::NamedFile(Opening opening)
 NamedFile::~NamedFile() {
   services_.writers.erase(this);
   services_.programs.erase(this);
+  services_.buffered_bytes -= buffered_bytes_;
+}
+
+void NamedFile::note_text(std::size_t bytes) {
+  text_bytes_ = bytes;
+  recount_buffers();
+}
+
+void NamedFile::recount_buffers() {
+  services_.buffered_bytes -= buffered_bytes_;
+  buffered_bytes_ = text_bytes_ + (listing_ ? listing_->bytes() : 0);
+  services_.buffered_bytes += buffered_bytes_;
+}
+
+Result<> NamedFile::check_room_to_buffer() const {
+  const std::uint64_t most =
+      std::clamp(services_.memory_bytes_max(), buffered_bytes_assured, buffered_bytes_max);
+  const bool is_full = services_.buffered_bytes - buffered_bytes_ >= most;
+  return is_full && !services_.has(quirk::unbounded_buffers) ? fail(ENOMEM) : Result<>{};
 }
 
 bool NamedFile::is(const Status& status) const {
@@ -61,13 +85,21 @@ Result<const host::Entry*> NamedFile::peek_entry(Memo& memo) {
   if (path_.removed() && (!knows_better || services_.has(quirk::paths_by_name)))
     return fail(ENOENT);
   if (!listing_) listing_ = std::make_unique<Listing>();
-  return listing_->peek([&](const std::string& after) { return list(memo, after); }, status_.inode,
-                        [&] { return services_.mounts.entries_in(path_.text()); },
-                        !services_.has(quirk::unreserved_temporaries));
+  const auto fetch = [&](const std::string& after) -> Result<Page> {
+    TRY(check_room_to_buffer());
+    return list(memo, after);
+  };
+  const auto entry = listing_->peek(
+      fetch, status_.inode, [&] { return services_.mounts.entries_in(path_.text()); },
+      !services_.has(quirk::unreserved_temporaries));
+  recount_buffers();
+  return entry;
 }
 
 std::uint64_t NamedFile::skip_entry() {
-  return cursor_ = listing_->advance(cursor_, recent_names_of(services_));
+  cursor_ = listing_->advance(cursor_, recent_names_of(services_));
+  recount_buffers();
+  return cursor_;
 }
 
 Result<FileRef> NamedFile::reopen(int) { return fail(ENOENT); }
@@ -104,6 +136,7 @@ Result<std::uint64_t> NamedFile::seek(Memo& memo, std::int64_t offset, int whenc
     if (!listing_ || services_.has(quirk::restarted_listings))
       listing_ = std::make_unique<Listing>();
     listing_->seek(target, recent_names_of(services_));
+    recount_buffers();
   }
   cursor_ = target;
   if (whence == SEEK_SET || offset != 0) on_aimed();
@@ -173,6 +206,7 @@ void NamedFile::add_kind(Restorer& restorer, Services& services, std::string_vie
     if (saved.has_listing()) {
       file->listing_ = std::make_unique<Listing>();
       TRY(file->listing_->restore(saved.listing()));
+      file->recount_buffers();
     }
     return file;
   });

@@ -64,6 +64,8 @@ class NamedFile : public File {
   }
   [[nodiscard]] virtual bool has_flock() const { return false; }
 
+  /// ENOMEM if the image's other open files hold too much for this one to hold more.
+  [[nodiscard]] Result<> check_room_to_buffer() const;
   /// Of a folder: the entry at the cursor, or null at the end.
   Result<const host::Entry*> peek_entry(Memo& memo);
   /// After a `peek_entry`: the entry at the cursor if that needs no call, or else null.
@@ -114,8 +116,11 @@ class NamedFile : public File {
     path_ = TrackedPath(services_.paths, std::move(text), removed);
   }
   void set_cursor(std::uint64_t cursor) { cursor_ = cursor; }
+  /// For one that holds its content itself.
+  void note_text(std::size_t bytes);
 
  private:
+  void recount_buffers();
   Result<std::uint64_t> seek_origin(Memo& memo, int whence);
 
   Services& services_;
@@ -125,6 +130,9 @@ class NamedFile : public File {
   std::uint64_t cursor_ = 0;
   /// Null until a folder is read or sought in.
   std::unique_ptr<Listing> listing_;
+  std::size_t text_bytes_ = 0;
+  /// Its part of Services::buffered_bytes.
+  std::size_t buffered_bytes_ = 0;
   FileRef record_locks_;
   bool could_not_move_ = false;
 };

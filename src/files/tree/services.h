@@ -36,6 +36,9 @@ struct Services {
   /// these themselves. Only ask whether any is of some kind, since their order is the host's.
   std::set<NamedFile*> writers;
   std::set<const NamedFile*> programs;
+  /// What open folders and made-up files hold, all of which is in each checkpoint. They see to this
+  /// themselves.
+  std::uint64_t buffered_bytes = 0;
   /// Left by destructors, for Vfs::tidy.
   std::vector<HandleId> released_handles;
   std::vector<CallId> released_calls;
