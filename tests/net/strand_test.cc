@@ -7,6 +7,7 @@
 #include <latch>
 #include <random>
 
+#include "io/errands.h"
 #include "io/strand_loop.h"
 #include "io/thread_usage.h"
 #include "net/loop.h"
@@ -276,6 +277,34 @@ TEST_F(StrandTest, ClosingAStrandCancelsItsJobAndWaitsForIt) {
   loop.run();
 
   EXPECT_FALSE(strand);
+}
+
+TEST_F(StrandTest, ClosingAStrandDoesNotWaitForItsErrand) {
+  std::latch disk_is_back(1);
+  std::atomic<bool> has_read = false;
+  std::optional<Strand> strand;
+  strand.emplace(scheduler, [&] {
+    EXPECT_EQ(off_loop([] { return run_errand([] { return Result<int>(7); }); }), 7);
+    loop.post([&] {
+      strand.reset();
+      loop.stop();
+    });
+    const OffLoop off;
+    const Result<> read = run_errand([&]() -> Result<> {
+      disk_is_back.wait();
+      has_read = true;
+      return {};
+    });
+    EXPECT_EQ(read.error().code, ECANCELED);
+  });
+
+  strand->schedule();
+  loop.run();
+
+  EXPECT_FALSE(strand);
+  disk_is_back.count_down();
+  await_errands();
+  EXPECT_TRUE(has_read);
 }
 
 TEST_F(StrandTest, ADestructorMayBlock) {

@@ -9,6 +9,7 @@
 
 #include "base/invariant.h"
 #include "base/thread_cache.h"
+#include "io/errands.h"
 
 namespace perdure::process {
 namespace {
@@ -235,18 +236,20 @@ Result<std::string> unpack_blob(BlobId id, std::string_view packed) {
 }
 
 Result<std::string> read_packed_blob(store::Store& store, BlobId id) {
-  return unpack_blob(id, TRY(store.read_blob(id)));
+  return unpack_blob(id, TRY(io::run_errand([&store, id] { return store.read_blob(id); })));
 }
 
 Result<std::string> PackedParts::read(BlobId id, std::size_t offset, std::size_t size,
                                       bool is_urgent) {
-  Result<std::string> bytes = try_to_read(
-      id, offset, size, is_urgent ? store::Urgency::urgent : store::Urgency::background);
-  if (!bytes) {
-    const std::scoped_lock lock(mutex_);
-    failed_.insert(id);
-  }
-  return bytes;
+  return io::run_errand([=, this] {
+    Result<std::string> bytes = try_to_read(
+        id, offset, size, is_urgent ? store::Urgency::urgent : store::Urgency::background);
+    if (!bytes) {
+      const std::scoped_lock lock(mutex_);
+      failed_.insert(id);
+    }
+    return bytes;
+  });
 }
 
 bool PackedParts::has_failed_on(BlobId id) {

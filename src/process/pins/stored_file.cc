@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "base/file.h"
-#include "io/loop_lock.h"
+#include "io/errands.h"
 #include "process/history/file_chunks.h"
 
 namespace perdure::process {
@@ -21,12 +21,14 @@ Result<std::string> StoredFile::read_part(std::uint64_t offset, std::size_t size
 }
 
 void StoredFile::read(std::uint64_t offset, std::size_t size, Done done) {
-  Result<std::string> bytes = read_part(offset, size);
-  for (int tries = 1; !bytes && tries < tries_max && !io::is_job_cancelled(); ++tries) {
-    std::this_thread::sleep_for(retry_delay);
-    bytes = read_part(offset, size);
-  }
-  done(std::move(bytes));
+  io::start_errand([file = shared_from_this(), offset, size, done = std::move(done)]() mutable {
+    Result<std::string> bytes = file->read_part(offset, size);
+    for (int tries = 1; !bytes && tries < tries_max; ++tries) {
+      std::this_thread::sleep_for(retry_delay);
+      bytes = file->read_part(offset, size);
+    }
+    done(std::move(bytes));
+  });
 }
 
 }  // namespace perdure::process

@@ -9,7 +9,8 @@ namespace perdure::process {
 
 /// Reads a large pinned file from the node's blobs. One that has just been uploaded is read from
 /// its **spool**, an unnamed file, until it is stored.
-class StoredFile final : public image::LazyFile::Source {
+class StoredFile final : public image::LazyFile::Source,
+                         public std::enable_shared_from_this<StoredFile> {
  public:
   StoredFile(store::Store& store, FileId id, std::shared_ptr<const Fd> spool)
       : store_(store), id_(id), spool_(std::move(spool)) {}
