@@ -37,6 +37,8 @@ void take_over(int signal) {
 
 }  // namespace
 
+bool has_arrived(int signal) { return arrivals.at(signal) > 0; }
+
 Hold watch_signal(io::Loop& loop, int signal, Task task) {
   const std::scoped_lock lock(mutex);
   if (bell < 0) bell = ::eventfd(0, EFD_CLOEXEC);

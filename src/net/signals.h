@@ -8,4 +8,8 @@ namespace perdure::net {
 /// any loops, and takes its former action again once it has none.
 Hold watch_signal(io::Loop& loop, int signal, Task task);
 
+/// Whether it has ever come while it was watched, even if no loop has had a turn since. Any thread
+/// may ask.
+[[nodiscard]] bool has_arrived(int signal);
+
 }  // namespace perdure::net

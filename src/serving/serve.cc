@@ -26,6 +26,9 @@
 namespace perdure::serving {
 namespace {
 
+/// For a batch that does not end, and for one that waits for its database.
+constexpr int stop_patience_s = 30;
+constexpr int database_stop_patience_s = 3;
 /// After an incarnation that lasted this long, an outage is a new one, and is retried quickly.
 constexpr Duration calm_time = 5s;
 /// For a server whose data is in a database server.
@@ -208,6 +211,9 @@ Result<> serve(const site::Context& context, io::Port& port, const site::Part& p
   };
   const Hold on_terminate = loop.on_signal(SIGTERM, stop);
   const Hold on_interrupt = loop.on_signal(SIGINT, stop);
+  // A server whose data is in a database has nothing of its own to put in order.
+  part.database.empty() ? site::Watchdog::limit_stop(stop_patience_s, EXIT_FAILURE)
+                        : site::Watchdog::limit_stop(database_stop_patience_s, EXIT_SUCCESS);
   io::take_short_slices();
   // hiredis writes to its socket with no flag against it.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);

@@ -48,7 +48,7 @@ constexpr Watchdog::Options quick{.look_every = 5ms,
                                   .looks_to_log = 2,
                                   .looks_to_log_outside_loop = 2,
                                   .looks_to_abort = 4,
-                                  .may_abort = true};
+                                  .is_supervised = true};
 
 /// A death test's standard error is a file.
 void await_logged(std::string_view text) {
@@ -82,17 +82,39 @@ TEST_F(Diagnosis, ASupervisedPartThatHangsLogsEveryStackAndAborts) {
                     HasSubstr("stand_by")));
 }
 
-TEST_F(Diagnosis, WithNoSupervisorItOnlyLogs) {
-  Watchdog::Options options = quick;
-  options.may_abort = false;
-  const auto hang = [] {
-    await_logged("has hung");
-    outlast_the_watchdog();
-  };
-  EXPECT_EXIT(watch(options, hang), ExitedWithCode(0), Not(HasSubstr("aborts")));
+constexpr const char* first_run = "DIAGNOSIS_FIRST_RUN";
+
+[[gnu::constructor]] void end_a_second_run() {
+  if (const char* first = std::getenv(first_run))
+    ::_exit(first == std::to_string(::getpid()) ? 7 : 1);
 }
 
-TEST_F(Diagnosis, NorDoesALongStartEndIt) {
+TEST_F(Diagnosis, WithNoSupervisorItStartsOverAsTheSameProcess) {
+  Watchdog::Options options = quick;
+  options.is_supervised = false;
+  const auto hang = [&] {
+    ::setenv(first_run, std::to_string(::getpid()).c_str(), 1);
+    watch(options, deadlock);
+  };
+  EXPECT_EXIT(hang(), ExitedWithCode(7), AllOf(HasSubstr("starts over"), HasSubstr("deadlock")));
+}
+
+TEST_F(Diagnosis, APartThatIsToldToStopDoesNotWaitForEver) {
+  const auto stop = [] {
+    net::Loop loop;
+    const Watchdog watchdog(loop, quick);
+    Watchdog::limit_stop(3, 5);
+    const Hold unread = loop.on_signal(SIGTERM, [] {});
+    outlast_the_watchdog();
+    std::fputs("it has waited\n", stderr);
+    std::ignore = std::raise(SIGTERM);
+    deadlock();
+  };
+  EXPECT_EXIT(stop(), ExitedWithCode(5),
+              AllOf(HasSubstr("it has waited"), HasSubstr("was told to stop")));
+}
+
+TEST_F(Diagnosis, ALongStartDoesNotEndIt) {
   const auto start_slowly = [] {
     net::Loop loop;
     const Watchdog watchdog(loop, quick);
@@ -131,7 +153,7 @@ TEST_F(Diagnosis, AFreezeCountsAsOneLookHoweverLongItIs) {
   const auto freeze = [] {
     const pid_t part = ::fork();
     if (part == 0) {
-      watch({.look_every = 1s, .looks_to_log = 5, .looks_to_abort = 5, .may_abort = true}, [] {
+      watch({.look_every = 1s, .looks_to_log = 5, .looks_to_abort = 5, .is_supervised = true}, [] {
         std::ignore = std::raise(SIGSTOP);
         std::this_thread::sleep_for(100ms);
       });

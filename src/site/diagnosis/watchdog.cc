@@ -9,11 +9,17 @@
 #include <utility>
 
 #include "base/threads.h"
+#include "net/signals.h"
+#include "site/diagnosis/last_words.h"
 #include "site/diagnosis/raw_log.h"
 #include "site/diagnosis/thread_dump.h"
 
 namespace perdure::site {
 namespace {
+
+/// 0 for no limit.
+std::atomic<int> looks_left_to_stop = 0;
+std::atomic<int> status_of_late_stop = 0;
 
 /// Wakes the watchdog. A signal's handler may post it.
 sem_t& bell() {
@@ -34,10 +40,15 @@ std::unique_ptr<Watchdog> Watchdog::for_part(net::Loop& loop) {
   // A service's children inherit its variables, and nothing restarts those.
   const char* pid = std::getenv("SYSTEMD_EXEC_PID");
   const bool is_supervised = pid != nullptr && pid == std::to_string(::getpid());
-  return std::make_unique<Watchdog>(loop, Options{.may_abort = is_supervised});
+  return std::make_unique<Watchdog>(loop, Options{.is_supervised = is_supervised});
 }
 
 void Watchdog::ask_for_stacks() { ::sem_post(&bell()); }
+
+void Watchdog::limit_stop(int looks, int status) {
+  status_of_late_stop = status;
+  looks_left_to_stop = looks;
+}
 
 Watchdog::Watchdog(net::Loop& loop, Options options)
     : loop_(loop), options_(options), beat_(loop, [this] {
@@ -61,6 +72,7 @@ void Watchdog::watch() {
   ::pthread_setname_np(::pthread_self(), "hang-watch");
   for (;;) {
     if (!is_rung_within(options_.look_every)) {
+      look_at_stop();
       look();
     } else if (is_closing_) {
       return;
@@ -69,6 +81,16 @@ void Watchdog::watch() {
       log_all_stacks();
     }
   }
+}
+
+void Watchdog::look_at_stop() {
+  if (!net::has_arrived(SIGTERM) && !net::has_arrived(SIGINT)) return;
+  if (looks_left_to_stop == 0 || is_held_from_outside() || --looks_left_to_stop > 0) return;
+  log_line("{} warning: this part was told to stop, and no longer waits for the calls in progress",
+           LogTime().text());
+  const int status = status_of_late_stop;
+  record_ending(status == 0 ? Ending::stopped : Ending::failed);
+  ::_exit(status);
 }
 
 void Watchdog::look() {
@@ -87,15 +109,17 @@ void Watchdog::look() {
              is_in_loop ? "has hung" : "has been starting or stopping", still_s);
     log_all_stacks();
   }
-  if (!options_.may_abort) return;
   hung_looks_ = is_in_loop && !is_held_from_outside() ? hung_looks_ + 1 : 0;
   if (hung_looks_ < options_.looks_to_abort) return;
   log_line(
-      "{} critical: this part has hung for {} s, and not on a disk, so it aborts for systemd "
-      "to start it again. The stacks of all threads:",
-      LogTime().text(), still_s);
+      "{} critical: this part has hung for {} s, and not on a disk, so it {}. "
+      "The stacks of all threads:",
+      LogTime().text(), still_s,
+      options_.is_supervised ? "aborts for systemd to start it again" : "starts over");
   log_all_stacks();
-  if (!has_beaten_) std::abort();
+  if (has_beaten_) return;
+  if (!options_.is_supervised) command_.run_again();
+  std::abort();
 }
 
 }  // namespace perdure::site
