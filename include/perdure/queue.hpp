@@ -2,10 +2,12 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <chrono>
 #include <cstdint>
 #include <cstdio>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -183,7 +185,25 @@ class Queue {
   Call<Message> start_dequeue() const { return dequeue_by(PERDURE_OP_DEQUEUE_WAIT); }
 
   /// The same three, but the message is only lent until it is acknowledged.
-  Expected<Job> take(Timeout timeout = {}) const { return start_take().wait_or_cancel(timeout); }
+  Expected<Job> take(Timeout timeout = {}) const {
+    if (timeout && *is_away_) {
+      // Each take that is given up stays in the node until the server is back, and a read does not.
+      const Nanoseconds start = running_time();
+      const Expected<Reply> look = look_for_message(std::max(*timeout, last_look));
+      if (!look && look.error().code == ETIMEDOUT) return std::unexpected(look.error());
+      *is_away_ = false;
+      *timeout -= running_time() - start;
+    }
+    Call<Job> call = start_take();
+    Expected<Job> got = call.wait(timeout);
+    if (!call.in_flight()) return got;
+    const Nanoseconds cancelled_at = running_time();
+    call.cancel();
+    Expected<Job> decided = call.wait();
+    if (decided || decided.error().code != ECANCELED) return decided;
+    *is_away_ = running_time() - cancelled_at >= last_look;
+    return got;
+  }
   Expected<Job> try_take() const { return take_by(PERDURE_OP_TAKE).wait(); }
   Call<Job> start_take() const { return take_by(PERDURE_OP_TAKE_WAIT); }
 
@@ -253,9 +273,11 @@ class Queue {
     Expected<Reply> found = handle_.start({PERDURE_OP_AWAIT_MESSAGE}).wait_or_cancel(timeout);
     if (found || found.error().code != ETIMEDOUT) return found;
     // A timeout may be too short for any answer, so the queue gets one more look.
-    Expected<Reply> last =
-        handle_.start({PERDURE_OP_AWAIT_MESSAGE & ~PERDURE_OP_WAIT_BIT}).wait_or_cancel(last_look);
+    Expected<Reply> last = look_for_message(last_look);
     return !last && last.error().code == EAGAIN ? found : last;
+  }
+  Expected<Reply> look_for_message(Nanoseconds timeout) const {
+    return handle_.start({PERDURE_OP_AWAIT_MESSAGE & ~PERDURE_OP_WAIT_BIT}).wait_or_cancel(timeout);
   }
   Call<Message> dequeue_by(std::uint32_t code) const {
     return handle_.start<Message>(
@@ -286,6 +308,8 @@ class Queue {
   Handle handle_;
   std::string server_;
   std::string name_;
+  /// The last take that timed out was given up without a word from the server.
+  std::shared_ptr<std::atomic<bool>> is_away_ = std::make_shared<std::atomic<bool>>();
 };
 
 }  // namespace v1

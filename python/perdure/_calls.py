@@ -186,6 +186,7 @@ class Call(Unique, Generic[T]):
         self._give_back = give_back
         self._receiver = _Receiver()
         self._reply: Reply | None = None
+        self._cancel_took_s = 0.0
         # Passes the claim of the result on to its value, if that can take it.
         self._lend: Callable[[T, Unclaimed], bool] | None = None
 
@@ -246,12 +247,14 @@ class Call(Unique, Generic[T]):
             except CallError:
                 if not self.in_flight or not self._receiver.result.flags & _library.TIMED_OUT:
                     raise
+            cancelled_s = status().running_s
             self.cancel()
             try:
                 return self.wait()
             except CallError as error:
                 if error.errno != errno.ECANCELED:
                     raise
+            self._cancel_took_s = status().running_s - cancelled_s
             raise CallError(errno.ETIMEDOUT)
         except BaseException:
             if self._give_back is None:

@@ -149,6 +149,12 @@ class _Client:
         self.handle.close()
 
 
+@dataclass
+class _Outage:
+    # The last take that timed out was given up without a word from the server.
+    is_suspected: bool = False
+
+
 @dataclass(frozen=True)
 class Queue(_Client):
     """One named queue.
@@ -160,6 +166,7 @@ class Queue(_Client):
     _server_and_name: tuple[str, str] | None = field(default=None, repr=False, compare=False)
     # How long `try_dequeue` waits for the server before it gives its call up.
     _patience_s: float | None = field(default=None, repr=False, compare=False)
+    _outage: _Outage = field(default_factory=_Outage, repr=False, compare=False)
 
     @classmethod
     def open(cls, server: str, name: str) -> Self:
@@ -227,7 +234,22 @@ class Queue(_Client):
 
     def take(self, timeout: float | None = None) -> Job:
         """Like `dequeue`, but the message is only lent until it is acknowledged."""
-        return self._remove(self._prepare_take(Op.TAKE_WAIT), Op.TAKE_WAIT, timeout)
+        if timeout is not None and self._outage.is_suspected:
+            # Each take that is given up stays in the node until the server is back. A read does not.
+            deadline = status().running_s + timeout
+            try:
+                self._look_for_message(max(timeout, _LAST_LOOK_S))
+            except CallError as error:
+                if error.errno == errno.ETIMEDOUT:
+                    raise
+            self._outage.is_suspected = False
+            timeout = deadline - status().running_s
+        call = self._prepare_take(Op.TAKE_WAIT)
+        try:
+            return self._remove(call, Op.TAKE_WAIT, timeout)
+        except CallError:
+            self._outage.is_suspected = call._cancel_took_s >= _LAST_LOOK_S
+            raise
 
     def try_take(self) -> Job:
         """EAGAIN if the queue is empty."""
@@ -289,13 +311,15 @@ class Queue(_Client):
         except CallError as error:
             if error.errno != errno.ETIMEDOUT:
                 raise
-        look = self.handle.start(Op.AWAIT_MESSAGE & ~WAIT_BIT, decode=bool)
         try:
-            look.wait_or_cancel(_LAST_LOOK_S)
+            self._look_for_message(_LAST_LOOK_S)
         except CallError as error:
             if error.errno == errno.EAGAIN:
                 raise CallError(errno.ETIMEDOUT) from None
             raise
+
+    def _look_for_message(self, timeout: float) -> None:
+        self.handle.start(Op.AWAIT_MESSAGE & ~WAIT_BIT, decode=bool).wait_or_cancel(timeout)
 
     def _start_dequeue(self, code: Op) -> Call[Message]:
         call = self._prepare_dequeue(code)

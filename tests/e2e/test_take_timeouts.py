@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from conftest import BUILD, frozen
+from conftest import BUILD, Site, frozen
 from python_programs import GRANTS
 from signalled_programs import HEAD, last_words, start
 
@@ -159,3 +159,37 @@ except OSError as error: print(errno.errorcode[error.errno], perdure.status().ru
         pytest.fail("each resume started the timeout again")
 
     assert last_words(lone) == "ETIMEDOUT True"
+
+
+POLLER = """
+import errno, threading
+queues = [perdure.Queue.open("queue-0", "jobs") for _ in range(200)]
+errors = []
+def poll(queue):
+    for _ in range(6):
+        try: queue.take(0.05)
+        except OSError as error: errors.append(error.errno)
+hold()
+threads = [threading.Thread(target=poll, args=[queue]) for queue in queues]
+for thread in threads: thread.start()
+for thread in threads: thread.join()
+print(errors.count(errno.ETIMEDOUT), flush=True)
+print(queues[0].take(3600).body.decode())
+"""
+
+
+@pytest.mark.parametrize("language", ["c++", "python"])
+def test_more_takes_time_out_in_an_outage_than_a_node_would_keep(lone: Site, language: str) -> None:
+    if language == "python":
+        start(lone, POLLER, "--memory", "8G")
+    else:
+        lone.run("run", "--detach", "--name", "program", *GRANTS, "--memory", "8G", "--",
+                 BUILD / "tests/programs/poller")
+        lone.wait_for_lines("program", 1)
+    with frozen(lone, "queue-0"):
+        lone.run("kill", "--signal", "USR1", "program")
+        lone.wait_for_lines("program", 2)
+    lone.run("queue", "enqueue", "jobs", "tour")
+
+    assert last_words(lone) == "tour"
+    assert lone.run("logs", "program").stdout.split()[1] == "1200"
