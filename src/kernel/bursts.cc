@@ -14,6 +14,9 @@
 #include "kernel/records.h"
 #include "kernel/system.h"
 #include "outside/quirks.h"
+#include "perdure/abi.h"
+#include "perdure/ops.h"
+#include "perdure/perdure.h"
 
 namespace perdure::kernel {
 namespace {
@@ -61,6 +64,14 @@ bool is_timed_wait(const Syscall& futex) {
   return command != FUTEX_WAKE && command != FUTEX_WAKE_BITSET && futex.argument(3) != 0;
 }
 
+/// A lease that lasts says nothing of its holder's writes, and it cannot wait for their server.
+Reach reach_of_lease_upkeep(const Syscall& call) {
+  if (call.system().has(quirk::renewals_behind_bursts)) return {};
+  if (call.thread().registers.rax == PERDURE_SYS_GET_STATUS) return only_hears;
+  const auto code = call.read<std::uint32_t>(call.argument(0) + offsetof(perdure_request, code));
+  return code == PERDURE_OP_LEASE_RENEW ? only_hears : Reach{};
+}
+
 Reach reach_of(const Syscall& call) {
   switch (call.thread().registers.rax) {
     case SYS_read:
@@ -86,6 +97,9 @@ Reach reach_of(const Syscall& call) {
     case SYS_nanosleep:
     case SYS_time:
       return reach_of_clock(call);
+    case PERDURE_SYS_CALL:
+    case PERDURE_SYS_GET_STATUS:
+      return reach_of_lease_upkeep(call);
     case stub::draw_call:
     case SYS_brk:
     case SYS_getpid:

@@ -9,6 +9,7 @@
 #include "base/file.h"
 #include "kernel/bytes.h"
 #include "outside/network.h"
+#include "perdure/abi.h"
 #include "perdure/ops.h"
 #include "tests/kernel/run.h"
 
@@ -106,6 +107,24 @@ TEST_P(NoEarlyWrites, EachWriteIsACall) {
   Process run(GetParam());
   EXPECT_EQ(run.finish().status, 0);
   EXPECT_EQ(run.calls(PERDURE_OP_WRITE) + run.calls(PERDURE_OP_APPEND), 50);
+}
+
+TEST(EarlyWrites, ALeaseIsRenewedMeanwhileButNotReleased) {
+  Process run(fmt::format(R"(
+import ctypes, struct
+syscall, buffer = ctypes.CDLL(None).syscall, ctypes.create_string_buffer
+root = syscall({}, b"storage-0")
+burst()
+syscall({}, buffer(64))
+for code in {}, {}:
+    syscall({}, buffer(struct.pack("4i", root, code, 0, 1), 1024), buffer(1024), buffer(1024), 1024))",
+                          +PERDURE_SYS_ATTACH, +PERDURE_SYS_GET_STATUS, +PERDURE_OP_LEASE_RENEW,
+                          +PERDURE_OP_LEASE_RELEASE, +PERDURE_SYS_CALL));
+
+  run.stall_after_promise();
+
+  EXPECT_EQ(run.calls(PERDURE_OP_LEASE_RENEW), 1);
+  EXPECT_EQ(run.calls(PERDURE_OP_LEASE_RELEASE), 0);
 }
 
 /// Each tells the outside that a burst has ended: by output, or by making "told".
