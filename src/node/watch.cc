@@ -3,6 +3,7 @@
 #include <set>
 
 #include "node/wait_meter.h"
+#include "perdure/ops.h"
 
 namespace perdure::node {
 namespace {
@@ -26,6 +27,18 @@ std::optional<Instant> held_up_since(const process::Life& life) {
     since = std::min(since.value_or(call.started_at), call.started_at);
   }
   return since;
+}
+
+/// For a page, a message or a lock. Such a wait has no end by which to make up for it.
+bool waits_for_absent_server(const process::Life& life, const calls::Client& client) {
+  return life.page_wait() || life.dispatcher().table().has_unanswered([&](const auto& call) {
+    if (!call.is_to_server() || !call.may_wait() || call.timed_out || call.forgotten ||
+        call.code == PERDURE_OP_AWAIT_CHANGE) {
+      return false;
+    }
+    const calls::Client::ServerState server = client.state_of(call.server->name);
+    return !server.trouble.empty() && !server.is_retired;
+  });
 }
 
 /// Of a sum that starts again if the program's first process is replaced.
@@ -61,7 +74,8 @@ bool Watch::has_passed(const Process& process, Duration length) {
     looked_at_ = now;
     ran_until_ = ran_until;
   }
-  if (served_ < length || end_ == Instant::max()) {
+  const bool is_cut_off = waits_for_absent_server(*life, process.facilities().client);
+  if (!is_cut_off && (served_ < length || end_ == Instant::max())) {
     const Duration passed = ran_until - ran_until_;
     const Duration estimated =
         growth_of(delay_, std::clamp(delay_ + estimate_delay(*life, passed), delay_, delay_max));
@@ -71,6 +85,10 @@ bool Watch::has_passed(const Process& process, Duration length) {
   }
   looked_at_ = now;
   ran_until_ = ran_until;
+  if (is_cut_off) {
+    extended_to_ = std::max(extended_to_, ran_until + extension_min);
+    return false;
+  }
   const bool has_served = served_ >= length;
   const Instant end = has_served ? end_ : now + (length - served_);
   if (const std::optional<Instant> since = held_up_since(*life); since && *since < end) {

@@ -512,6 +512,27 @@ def test_an_outage_that_ends_within_the_watch_does_not_count_for_it(lone):
         assert command.wait(PATIENCE_S) == 1
 
 
+def test_a_wait_for_a_job_does_not_count_for_the_watch_while_its_queue_is_down(lone):
+    start(lone, IDLE)
+    failing = f"""jobs = perdure.Queue.open("queue-0", "jobs")
+print("open")
+{AWAIT_GO}
+jobs.take()
+os._exit(3)"""
+    watch_s, asked_at = 6, time.monotonic()
+    with upgrading(lone, "v2", failing, watch=watch_s) as command:
+        printed(lone, "open")
+        lone.run("down", "--only", "queue-0")
+        raise_flag(lone, "go")
+        lone.wait_for("p", lambda one: "queue-0" in (one["waiting_for"] or ""))
+        # On a stalled machine most of the watch may have passed by then.
+        has_called_in_time = time.monotonic() - asked_at < watch_s / 2
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            command.wait(watch_s + 2)
+        is_still_watched = lone.processes()["p"]["upgrade"] == "watched"
+        assert is_still_watched or not has_called_in_time
+
+
 @pytest.fixture
 def freezable(empty_site, image):
     """A site whose one node has a file system to itself, and that node's folder."""
