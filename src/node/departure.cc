@@ -36,6 +36,8 @@ constexpr Duration halting_cpu_max = 10ms;
 /// to halt a process is far slower to save it.
 constexpr Duration blocked_halting_max = 200ms;
 constexpr Duration halting_max = 5s;
+/// A system call that has waited so long for a page will wait until the server is back.
+constexpr Duration stuck_max = 1s;
 /// Halted processes wait so long for the heir, and for twice its last round.
 constexpr Duration halted_max = 1s;
 /// A new record of a halted process calls for another round, but only so often.
@@ -51,7 +53,8 @@ std::vector<Instant> unanswered_requests(const Shard& shard) {
   std::vector<Instant> times;
   for (const Process* process : shard.all()) {
     const Life* life = process->live();
-    if (life == nullptr) continue;
+    // A halted one would not take its answer.
+    if (life == nullptr || life->is_halting()) continue;
     std::ranges::copy(life->dispatcher().network().unanswered_requests(),
                       std::back_inserter(times));
   }
@@ -84,6 +87,7 @@ void Departure::look() {
       return;
     case Stage::saving:
       save_chosen();
+      if (stage_ != Stage::over) halt_clients();
       if (stage_ == Stage::over || has_unsaved()) return;
       has_saved_ = true;
       postpone_checkpoints();
@@ -112,6 +116,9 @@ bool Departure::is_overdue() {
   const bool is_saving = stage_ == Stage::preparing || stage_ == Stage::saving;
   if (shard_.is_stopping()) {
     give_up("this node is being stopped");
+  } else if (const Process* stuck = find_stuck()) {
+    give_up(fmt::format("{} waits for {}", stuck->history().spec().name(),
+                        stuck->live()->waiting_for()));
   } else if (is_offer_ && !shard_.is_quiesced() &&
              facilities_.replays.behind() < process::ReplayBarrier::crowd &&
              std::ranges::none_of(shard_.awake(), &Process::stages_left)) {
@@ -125,6 +132,17 @@ bool Departure::is_overdue() {
     if (has_unsaved()) begin_saving();
   }
   return stage_ == Stage::over;
+}
+
+const Process* Departure::find_stuck() {
+  const Instant now = facilities_.loop.now();
+  for (const Process* process : shard_.awake()) {
+    if (process->live() == nullptr || !process->live()->may_be_stuck_on_page()) continue;
+    stuck_since_ = stuck_since_.value_or(now);
+    return now - *stuck_since_ >= stuck_max ? process : nullptr;
+  }
+  stuck_since_.reset();
+  return nullptr;
 }
 
 // ---- Rounds
@@ -196,8 +214,7 @@ void Departure::after_round(Duration lag) {
     return begin_round();
   }
   if (has_unsaved()) return begin_saving();
-  // Those that have been saved would stand still meanwhile.
-  enter(!has_waited && !has_saved_ && awaits_outside() ? Stage::resting : Stage::halting);
+  enter(!has_waited && awaits_outside() ? Stage::resting : Stage::halting);
 }
 
 void Departure::after_last_round() {
@@ -265,8 +282,9 @@ void Departure::begin_saving() {
   early_checkpoints_ = token;
   for (const Process* process : shard_.all()) {
     Life* life = process->live();
-    if (life == nullptr || !is_chosen(*process) || life->is_held() || !life->has_unsaved_work())
-      continue;
+    if (life == nullptr || !is_chosen(*process) || life->is_held()) continue;
+    // One that waits for a page may be unable to, and the others must not stop for that.
+    if (!life->has_unsaved_work() && !life->page_wait()) continue;
     life->checkpoint([token] {});
   }
   enter(Stage::preparing);
@@ -282,6 +300,18 @@ void Departure::save_chosen() {
     }
     process->stop_for_next_owner();
     if (Life* life = process->live()) life->go_on();
+  }
+}
+
+// A request that they sent now would be cut, or would keep those that are saved waiting.
+void Departure::halt_clients() {
+  for (const Process* process : shard_.all()) {
+    Life* life = process->live();
+    if (life == nullptr || is_chosen(*process) || !life->can_halt() ||
+        !life->dispatcher().network().has_connected()) {
+      continue;
+    }
+    life->halt(lifetime_.guard([this] { look_.schedule(); }));
   }
 }
 

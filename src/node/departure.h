@@ -36,6 +36,8 @@ class Departure {
   void enter(Stage stage);
   void look();
   [[nodiscard]] bool is_overdue();
+  /// One that has for a while been unable to stop.
+  [[nodiscard]] const Process* find_stuck();
   void begin_round();
   void ask(Stage stage);
   void on_answer(std::string_view bytes);
@@ -53,6 +55,8 @@ class Departure {
   [[nodiscard]] bool has_unsaved() const;
   void begin_saving();
   void save_chosen();
+  /// Those that use outside servers do not run on while others are saved.
+  void halt_clients();
   /// True once no process can add to its log.
   [[nodiscard]] bool halt_all();
   [[nodiscard]] bool can_halt(const Process& process);
@@ -78,6 +82,7 @@ class Departure {
   Instant outside_seen_at_;
   Duration outside_waited_{};
   std::optional<Instant> postponed_at_;
+  std::optional<Instant> stuck_since_;
   /// The log's end at the last question.
   process::LogIndex asked_;
   int rounds_ = 0;

@@ -10,6 +10,7 @@
 #include "hosting/hosting.h"
 #include "io/disk.h"
 #include "io/elastic_worker.h"
+#include "io/errands.h"
 #include "kernel/factory.h"
 #include "metrics/page.h"
 #include "node/command_handler.h"
@@ -132,6 +133,8 @@ class Node final : public store::Owner {
   [[nodiscard]] Admission::Load load() const;
   [[nodiscard]] OverloadWatch::Sample sample_load() const;
   [[nodiscard]] std::vector<WaitMeter::Program> list_programs() const;
+  /// A turn that cannot be used would hold up the checkpoints of its whole shard.
+  void withdraw_stuck_checkpoints();
   void shrink_lazy_files();
   void quiesce();
 
@@ -159,6 +162,7 @@ class Node final : public store::Owner {
   std::optional<process::Snapshots> snapshots_;
   std::optional<process::Facilities> facilities_;
   // After all that their jobs use, and before all that gives them jobs.
+  Hold errands_{io::await_errands};
   std::unique_ptr<io::Worker> restorer_;
   std::unique_ptr<io::Worker> packer_;
   std::unique_ptr<io::Worker> reader_;

@@ -113,6 +113,11 @@ class Life {
   [[nodiscard]] std::uint64_t resumes() const { return outside_.clocks().resumes().count; }
   /// Set while a file that it maps lacks a page, and its server is away.
   [[nodiscard]] std::optional<PageWait> page_wait() const { return outside_.host().page_wait(); }
+  /// Perhaps in a system call, in the kernel or the stub. If that lasts, it can neither halt nor
+  /// take a checkpoint until the server is back.
+  [[nodiscard]] bool may_be_stuck_on_page() const {
+    return (strand_.is_running() || checkpointer_.is_due()) && page_wait();
+  }
   [[nodiscard]] std::string waiting_for() const {
     const std::optional<PageWait> wait = page_wait();
     return wait ? wait->server + ", for a mapped file" : outside_.dispatcher()->waiting_for();

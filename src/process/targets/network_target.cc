@@ -71,6 +71,7 @@ void NetworkTarget::start(Call& call) {
   if (opens(operation)) {
     if (auto room = prepare_line(); !room) return answer(id, std::unexpected(room.error()));
     add_line(id);
+    has_connected_ |= operation.code() == outside::network_connect;
   }
   if (calls::is_read(operation)) return perform({id, std::move(request)});
   context_.output_commit.after_commit(

@@ -35,6 +35,8 @@ class NetworkTarget final : public CallTarget {
   void on_program_ended();
   /// When each was sent that an outside server has yet to begin to answer.
   [[nodiscard]] std::vector<Instant> unanswered_requests() const;
+  /// Whether this life has opened a stream to an outside server, and so may send it a request.
+  [[nodiscard]] bool has_connected() const { return has_connected_; }
 
  private:
   struct Line {
@@ -74,6 +76,7 @@ class NetworkTarget final : public CallTarget {
   Hold accept_again_;
   Hold acknowledgement_check_;
   std::optional<Instant> ended_at_;
+  bool has_connected_ = false;
 };
 
 }  // namespace perdure::process
