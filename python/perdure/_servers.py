@@ -235,7 +235,7 @@ class Queue(_Client):
     def take(self, timeout: float | None = None) -> Job:
         """Like `dequeue`, but the message is only lent until it is acknowledged."""
         if timeout is not None and self._outage.is_suspected:
-            # Each take that is given up stays in the node until the server is back. A read does not.
+            # A take that is given up stays in the node until the server is back. A read does not.
             deadline = status().running_s + timeout
             try:
                 self._look_for_message(max(timeout, _LAST_LOOK_S))
