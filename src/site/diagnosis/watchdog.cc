@@ -85,7 +85,8 @@ void Watchdog::watch() {
 
 void Watchdog::look_at_stop() {
   if (!net::has_arrived(SIGTERM) && !net::has_arrived(SIGINT)) return;
-  if (looks_left_to_stop == 0 || is_held_from_outside() || --looks_left_to_stop > 0) return;
+  if (looks_left_to_stop == 0 || is_held_from_outside()) return;
+  if (--looks_left_to_stop > 0) return;
   log_line("{} warning: this part was told to stop, and no longer waits for the calls in progress",
            LogTime().text());
   const int status = status_of_late_stop;
