@@ -197,6 +197,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Noticing a snapshot of a site's only node](witness-of-a-lone-node.md)
 - [A stolen key must not lead to its successor](stolen-keys.md)
 - [A watchdog, and last words, for every part](watchdog.md)
+- [Waits that remain, and why](remaining-waits.md)
 - [Saying what is stuck, and keeping events](watching.md)
 
 ## Testing, and the example

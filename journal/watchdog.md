@@ -20,7 +20,7 @@ The part itself did that at first, which put the line into each of `up`'s errors
 
 Demangling does allocate. So a crash logs its addresses first, and an alarm ends it after 10 s in any case. The other threads run on meanwhile, as they would beside a slow one.
 
-**When it aborts.** A restart mends a deadlock, but only costs more on a stalled disk, and with no supervisor it turns a hang into an outage.
+**When it aborts.** A restart mends a deadlock, but only costs more on a stalled disk, and with no supervisor it turns a hang into an outage. Such a part [now starts over by itself](bugs/hung-part-stayed-so.md).
 
 - It counts its own looks, one a second, and not the time. So a freeze of any length counts as one.
 - State `D` is not enough to show a disk: a wait on FUSE is an ordinary sleep. So it reads each thread's system call, and takes any that is not

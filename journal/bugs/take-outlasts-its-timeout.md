@@ -20,5 +20,5 @@ killed node and a pause. Each message came once, as a first delivery. Takes that
 was. With a limit of one delivery, the message was waiting again after an exit, a close or a `kill`. A paused process keeps such a
 message, and still had it after 45 s.
 
-**Still open.** `many-given-up-takes-stop-timing-out` shows the limit. No fix was built. To wait with a read first, as `dequeue` does, doubles each take's calls and wakes every waiting worker for each message.
+**The limit** [was lifted later](many-takes-stopped-timing-out.md). Always to wait with a read first, as `dequeue` does, doubles each take's calls and wakes every waiting worker for each message.
 To drop a take that has not left its node would leave a gap in its handle's numbers, and a replay cannot know whether it had left.
