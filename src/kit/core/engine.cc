@@ -257,7 +257,6 @@ void Engine::begin(Clocks clocks) {
   if (volume_.backend.replication() != nullptr && clocks.now < clocks.admitted_at) {
     std::ignore = volume_.backend.mark({});
   }
-  const auto last_callers = executor_.awaiting_sync();
   executor_.begin_batch();
   volume_.timeline.set_time(clocks.now, clocks.wall_time);
   if (clocks.logged) volume_.timeline.set_logged(*clocks.logged);
@@ -276,18 +275,7 @@ void Engine::begin(Clocks clocks) {
     volume_.leases.charge(*testament, std::bind_front(&Records::may_run, &volume_.records));
   }
   await_renewals(last_running);
-  const auto time_lost = [&](const Lease& lease) {
-    const ProcessId process = lease.holder.process;
-    const bool was_in_batch = std::ranges::count(last_callers, process, &Holder::process) > 0;
-    Duration since = was_in_batch ? last_running : lease.expires;
-    inbox_.visit([&](const Arrival& queued) {
-      if (queued.header.holder.process != process) return;
-      const Duration waited = clocks.now - queued.header.arrived_at;
-      since = std::min(since, volume_.timeline.running_time() - waited);
-    });
-    return lease.expires - since;
-  };
-  if (volume_.leases.expire(time_lost)) volume_.waiters.wake_everyone();
+  if (volume_.leases.expire()) volume_.waiters.wake_everyone();
   volume_.timeline.flush_notes();
 }
 

@@ -311,8 +311,6 @@ Result<Outcome> Executor::perform(const Call& call) {
   const auto is_held = [this](std::uint64_t one) { return volume_.leases.is_held(one); };
   if (token != 0 && call.code() != PERDURE_OP_CLOSE &&
       (!is_held(token) || !std::ranges::all_of(call.operation.more_lease_tokens(), is_held))) {
-    volume_.leases.on_end_seen(token);
-    for (const auto other : call.operation.more_lease_tokens()) volume_.leases.on_end_seen(other);
     return fail(ENOLCK, "the lease has ended");
   }
   switch (call.code()) {

@@ -47,9 +47,6 @@ Result<Leases::Token> Leases::grant(Lease lease) {
   if (leases_.size() >= count_max) {
     return fail(ENOSPC, "a server grants at most {} leases at a time", count_max);
   }
-  std::erase_if(revivable_, [&](const auto& one) {
-    return one.second.object == lease.object && one.second.name == lease.name;
-  });
   const Token token = lease.token = timeline_.next_token();
   lease.expires = timeline_.running_time() + lease.term;
   backend_.save(lease);
@@ -58,12 +55,6 @@ Result<Leases::Token> Leases::grant(Lease lease) {
 }
 
 Result<Outcome> Leases::renew(const Call& call) {
-  const auto ended = revivable_.find(call.number(0));
-  if (ended != revivable_.end() && ended->second.holder.process == call.holder.process) {
-    Lease lease = std::move(revivable_.extract(ended).mapped());
-    lease.expires = {};
-    remember(std::move(lease));
-  }
   const Token token = TRY(own_token(call));
   start_term(token);
   if (awaits_departures_) unanswered_[token] = timeline_.saved_position() + 1;
@@ -204,9 +195,8 @@ void Leases::charge(const Testament& testament,
   }
 }
 
-bool Leases::expire(const std::function<Duration(const Lease&)>& time_lost) {
+bool Leases::expire() {
   const Duration now = timeline_.running_time();
-  std::erase_if(revivable_, [&](const auto& one) { return one.second.expires <= now; });
   bool has_lapsed = false;
   while (!by_expiry_.empty() && by_expiry_.begin()->first <= now) {
     const Token token = by_expiry_.begin()->second;
@@ -220,9 +210,6 @@ bool Leases::expire(const std::function<Duration(const Lease&)>& time_lost) {
       // Its term will begin later still.
       start_term(token);
     } else {
-      if (const Duration lost = time_lost(leases_.at(token)); lost >= slow_reply_min) {
-        revivable_.emplace(token, leases_.at(token)).first->second.expires = now + lost;
-      }
       end(token, audit_kind::lease_expired);
     }
   }
@@ -254,9 +241,6 @@ void Leases::drop_process(ProcessId process) {
 }
 
 void Leases::drop_between(const Holder& first, const Holder& last) {
-  std::erase_if(revivable_, [&](const auto& one) {
-    return first <= one.second.holder && one.second.holder <= last;
-  });
   for (auto next = by_holder_.lower_bound({first, 0});
        next != by_holder_.end() && next->first <= last;) {
     end((next++)->second, audit_kind::lease_dropped);

@@ -64,11 +64,7 @@ class Leases {
 
   /// Ends those whose terms are over. Call it at the start of each batch: nothing else ends a lease
   /// for its time. True if a standing lease has lapsed.
-  ///
-  /// `time_lost` says how much of a term its holder spent waiting for this server. For so long, a
-  /// renewal brings that lease back, unless anybody has been told of its end.
-  bool expire(const std::function<Duration(const Lease&)>& time_lost);
-  void on_end_seen(std::uint64_t token) { revivable_.erase(token); }
+  bool expire();
   /// Whether any lease is held that a program renews itself.
   [[nodiscard]] bool has_ordinary() const { return ordinary_ > 0; }
   [[nodiscard]] bool is_held(std::uint64_t token) const { return leases_.contains(token); }
@@ -107,8 +103,6 @@ class Leases {
   /// By lease, if a renewal is awaited: when it ends without that. This is saved only if the wait
   /// is long or the term runs out, so the usual renewal costs one write.
   std::map<Token, Duration> spared_until_;
-  /// Each `expires` when it can no longer be brought back.
-  std::map<Token, Lease> revivable_;
 };
 
 }  // namespace perdure::kit
