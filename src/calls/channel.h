@@ -53,6 +53,9 @@ class Channel {
 
   /// Whether the server has been heard from since then. If not, it is asked, once.
   [[nodiscard]] bool has_answered_since(Instant time);
+  /// Whether the server has said that this process waits for something behind it. It is asked
+  /// again if it was last asked longer ago than `age_max`.
+  [[nodiscard]] bool keeps_waiting(ProcessId process, Duration age_max);
   /// Until then, a short silence of the server is looked into at once, since a timeout rests on it.
   void probe_until(Instant end);
   /// When the server will have had time to answer a ping, which it is sent unless one is on its
@@ -194,6 +197,9 @@ class Channel {
   io::Timer retry_{loop_, [this] { flush(); }};
   std::string last_failure_;
   std::string held_because_;
+  /// The latest ToClient.kept_waiting, and when `keeps_waiting` last asked for one.
+  std::string kept_waiting_;
+  Instant asked_who_waits_at_;
   Instant dialled_at_;
   Instant restarted_at_;
   Instant rebuilt_at_;

@@ -54,6 +54,9 @@ bool Reply::parse(std::string_view bytes) try {
       case bytes_field(ToClient::kHeldBecauseFieldNumber):
         held_because = read_bytes(reader);
         break;
+      case bytes_field(ToClient::kKeptWaitingFieldNumber):
+        kept_waiting = read_bytes(reader);
+        break;
       case bytes_field(ToClient::kPositionFieldNumber):
         read_position(reader.get_message(), *this);
         break;

@@ -22,6 +22,7 @@ struct Reply {
 
   std::string_view refusal;
   std::optional<std::string_view> held_because;
+  std::optional<std::string_view> kept_waiting;
   /// These three are its position.
   std::uint64_t incarnation = 0;
   std::uint64_t nonce = 0;

@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "cli/wait_notice.h"
+#include "site/config/site_watch.h"
 
 namespace perdure::cli {
 namespace {
@@ -28,7 +29,16 @@ std::unexpected<Error> explain_unread_plan(const site::Context& context, const E
 
 }  // namespace
 
+Shards::Shards(const site::Context& context)
+    : context_(context),
+      nodes_(*context.loop, *context.network, context.site.node_addresses()),
+      addresses_(context.site.node_addresses()),
+      following_(site::follow_nodes(*context.loop, context.site.file, [this](const auto& listed) {
+        for (const auto& node : listed) has_new_nodes_ |= addresses_.insert(node).second;
+      })) {}
+
 Result<coordinator::Survey> Shards::survey() {
+  if (std::exchange(has_new_nodes_, false)) nodes_.set_nodes(addresses_);
   const std::size_t count = context_.site.shard_count;
   coordinator::Survey survey(
       *context_.wait_for<Replies>([&](auto done) { nodes_.ask_all({}, patience, done); }), count);

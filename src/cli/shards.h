@@ -9,8 +9,7 @@ namespace perdure::cli {
 /// A site's shards, as a command sees them: blocking calls to the stores of its nodes.
 class Shards {
  public:
-  explicit Shards(const site::Context& context)
-      : context_(context), nodes_(*context.loop, *context.network, context.site.node_addresses()) {}
+  explicit Shards(const site::Context& context);
 
   /// Fails if no node answers, or if site.toml has another count of shards than the nodes.
   Result<coordinator::Survey> survey();
@@ -29,6 +28,11 @@ class Shards {
  private:
   const site::Context& context_;
   coordinator::NodeAdmin nodes_;
+  /// With the nodes that site.toml has gained since the command began, and whether `nodes_` lacks
+  /// any.
+  std::map<NodeId, io::Address> addresses_;
+  bool has_new_nodes_ = false;
+  Hold following_;
 };
 
 /// `up` waits neither for etcd nor for a coordinator to write the plan, so they may need a moment.

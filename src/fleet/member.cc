@@ -141,6 +141,11 @@ bool needs_watch(const Plan& plan, const Member& member) {
          !has_ended(member);
 }
 
+bool has_passed(const Plan& plan, const Member& member) {
+  return member.release == plan.target() &&
+         (plan.is_proven() || (needs_watch(plan, member) && !member.is_young));
+}
+
 bool is_dead(const Member& member) {
   return member.state == State::exited && !member.has_succeeded && !was_stopped(member) &&
          (!member.restarts_always || member.lacks_room);

@@ -88,6 +88,9 @@ enum class Step : std::uint8_t {
 /// This rollout has started it with no upgrade to watch it, so it gets as long in which to fail.
 [[nodiscard]] bool needs_watch(const Plan& plan, const Member& member);
 
+/// Its program has passed this rollout's watch, or the release is proven.
+[[nodiscard]] bool has_passed(const Plan& plan, const Member& member);
+
 /// Of one below the count: it has not succeeded, and nothing is going to start it again.
 [[nodiscard]] bool is_dead(const Member& member);
 

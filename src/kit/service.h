@@ -198,6 +198,11 @@ class Service {
   /// Adds its own metrics. Unlike all else, this may be called while a batch runs on another
   /// thread.
   virtual void report(metrics::Page& /*page*/) const {}
+  /// For a server in front of another system: the processes that wait because that is away. A fleet
+  /// does not count such time against them. It may be called like `report`.
+  [[nodiscard]] virtual std::optional<std::vector<ProcessId>> kept_waiting() const {
+    return std::nullopt;
+  }
 
   // The rest is for a server with data outside its back end, such as plain files.
 

@@ -455,9 +455,7 @@ void Process::resume() {
 }
 
 void Process::limit_memory(std::uint64_t bytes) {
-  if (has_ended() || bytes == history_->memory_bytes_max()) return;
-  history_->limit_memory(bytes);
-  if (live()) life_->follow_memory_limit();
+  if (!has_ended() && history_->limit_memory(bytes) && live()) life_->follow_memory_limit();
 }
 
 void Process::retain(const outside::Retention& change) {
@@ -544,7 +542,7 @@ void Process::rest() {
   // No successor has come for it.
   if (!life_) memory_.release();
   if (!history_->has_retention()) return;
-  if (const auto due = process::next_expiry(history_->streams(), history_->retention())) {
+  if (const auto due = process::next_expiry(history_->streams(), history_->retention_in_force())) {
     const Duration now = history_->log().clock().at(facilities_.loop.now());
     const Duration delay = std::clamp<Duration>(*due - now, 1s, 24h);
     expiry_ = facilities_.loop.after(delay, [this] { wake(); });

@@ -7,6 +7,7 @@
 #include "node/restart_policy.h"
 #include "outside/grants.h"
 #include "outside/uploads.h"
+#include "process/history/limits.h"
 #include "process/targets/published_port.h"
 #include "remote/names.h"
 
@@ -136,7 +137,7 @@ process::Base first_base_for(const remote::Request::Spawn& spawn, const process:
   launch.set_is_unacknowledged(spawn.telling() != remote::Request::Spawn::UNSAID);
   launch.set_is_followed(spawn.telling() == remote::Request::Spawn::FOLLOWS);
   if (earlier == nullptr) return base;
-  outside::Retention retention = earlier->retention();
+  outside::Retention retention = earlier->retention_in_force();
   if (spawn.keeps_disk_limit()) {
     base.mutable_spec()->set_disk_bytes_max(retention.has_disk_bytes_max()
                                                 ? retention.disk_bytes_max()
@@ -144,7 +145,11 @@ process::Base first_base_for(const remote::Request::Spawn& spawn, const process:
   }
   retention.clear_disk_bytes_max();
   retention.MergeFrom(spawn.spec().retention());
-  if (retention.ByteSizeLong() > 0) *base.mutable_retention() = retention;
+  if (retention.ByteSizeLong() == 0) return base;
+  *base.mutable_retention() = retention;
+  *base.mutable_commanded_retention() =
+      process::without(earlier->commanded_retention(), spawn.spec().retention());
+  base.mutable_commanded_retention()->clear_disk_bytes_max();
   return base;
 }
 

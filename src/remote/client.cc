@@ -44,6 +44,7 @@ struct Client::Round {
   /// The latest that any node has reported, unless that is 0.
   std::map<ShardId, std::uint64_t> eras;
   std::set<NodeId> members;
+  std::size_t asked = 0;
   std::size_t heard = 0;
   std::size_t refused = 0;
   std::size_t denied = 0;
@@ -86,8 +87,13 @@ struct Client::Round {
 
 Client::Client(io::Loop& loop, io::Network& network, const std::map<NodeId, io::Address>& nodes,
                std::uint64_t shard_count, Patience patience)
-    : loop_(loop), shard_count_(shard_count), patience_(std::move(patience)) {
-  for (const auto& [node, address] : nodes) peers_.try_emplace(node, loop, network, address);
+    : loop_(loop), network_(network), shard_count_(shard_count), patience_(std::move(patience)) {
+  add_nodes(nodes);
+}
+
+void Client::add_nodes(const std::map<NodeId, io::Address>& nodes) {
+  for (const auto& [node, address] : nodes)
+    peers_.try_emplace(node, loop_, network_, address).first->second.move_to(address);
 }
 
 void Client::ask(Request request, Done done) {
@@ -184,7 +190,8 @@ void Client::survey(const Request::Survey& survey, std::function<void(Census)> d
 
 void Client::begin_round(const Request::Survey& survey, Duration grace,
                          std::function<void(Census)> done) {
-  const auto round = std::make_shared<Round>(Round{.done = std::move(done)});
+  const auto round =
+      std::make_shared<Round>(Round{.done = std::move(done), .asked = peers_.size()});
   limit(round->timer, [this, &round = *round] { finish(round); });
   Request request;
   *request.mutable_survey() = survey;
@@ -194,7 +201,7 @@ void Client::begin_round(const Request::Survey& survey, Duration grace,
       if (reply && reply->shard_count() > 0) shard_count_ = reply->shard_count();
       const bool were_all_claimed = round->claims.size() == shard_count_;
       round->take(node, std::move(reply));
-      if (round->heard == peers_.size()) return finish(*round);
+      if (round->heard == round->asked) return finish(*round);
       if (were_all_claimed || round->claims.size() != shard_count_) return;
       if (grace == Duration{}) return finish(*round);
       round->timer = loop_.after(grace, [this, &round = *round] { finish(round); });
@@ -223,7 +230,7 @@ void Client::ask_every_node(const std::function<Request(NodeId)>& request_for,
       if (!poll->done) return;
       if (reply && reply->error() != 0) reply = fail(reply->error(), "{}", reply->message());
       poll->replies[node] = std::move(reply);
-      if (++poll->heard == peers_.size()) poll->finish();
+      if (++poll->heard == poll->replies.size()) poll->finish();
     });
   }
 }
@@ -266,10 +273,11 @@ void Client::finish(Round& round) {
   }
   Census census{
       .shards_missing = shard_count_ - round.claims.size(),
-      .is_stopped = round.refused == peers_.size(),
-      .has_wrong_key = round.denied > 0 && round.denied + round.refused == peers_.size(),
-      .has_other_release = round.unserved > 0 && round.unserved + round.refused == peers_.size(),
+      .is_stopped = round.refused == round.asked,
+      .has_wrong_key = round.denied > 0 && round.denied + round.refused == round.asked,
+      .has_other_release = round.unserved > 0 && round.unserved + round.refused == round.asked,
       .is_too_long = round.excess.has_value(),
+      .unlisted = unlisted != round.members.end() ? std::optional(*unlisted) : std::nullopt,
       .trouble = round.excess.value_or(round.trouble)};
   for (auto& [shard, claim] : round.claims) {
     Owner& owner = owners_[shard];

@@ -28,6 +28,8 @@ struct Census {
   bool has_other_release = false;
   /// A node has more to list than one reply may hold.
   bool is_too_long = false;
+  /// A member of the site that the client does not know of.
+  std::optional<NodeId> unlisted;
   /// If shards are missing: why, in words.
   std::string trouble;
 
@@ -47,6 +49,9 @@ class Client {
 
   Client(io::Loop& loop, io::Network& network, const std::map<NodeId, io::Address>& nodes,
          std::uint64_t shard_count, Patience patience);
+
+  /// Takes up new nodes and new addresses. It goes on asking those that it knew.
+  void add_nodes(const std::map<NodeId, io::Address>& nodes);
 
   /// Repeats the request until an owner answers. An error in the reply becomes the result's. A
   /// change is made only to the process that had the name at first, and never after the answer.
@@ -82,6 +87,7 @@ class Client {
   void finish(Round& round);
 
   io::Loop& loop_;
+  io::Network& network_;
   std::uint64_t shard_count_;
   Patience patience_;
   std::map<NodeId, Peer> peers_;

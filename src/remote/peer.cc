@@ -32,6 +32,11 @@ void Peer::ask(Request request, Done done) {
   link_->send(request.SerializeAsString());
 }
 
+void Peer::move_to(const io::Address& address) {
+  if (std::exchange(address_, address) != address)
+    fail_all({ECONNRESET, fmt::format("it has moved to {}", address.text())});
+}
+
 void Peer::on_message(std::string_view message) {
   Reply reply;
   bool is_sound = reply.ParseFromArray(message.data(), static_cast<int>(message.size()));

@@ -22,6 +22,8 @@ class Peer {
   /// `done` gets an error if the connection fails or goes quiet. An error from the node itself is
   /// inside the Reply.
   void ask(Request request, Done done);
+  /// If that is another address, the requests under way fail.
+  void move_to(const io::Address& address);
   /// `lost` is told whenever that happens, even with no request outstanding.
   void on_loss(std::function<void(const Error&)> lost) { lost_ = std::move(lost); }
   /// A long message is on its way, and the link has not gone quiet.

@@ -70,7 +70,7 @@ TEST_F(ProxyOutcomes, TheReplyWaitsForThatRowIfThereIsASynchronousStandby) {
   lose_reply(program);
   sql("ALTER TABLE perdure_perdure.commits ADD CONSTRAINT no_room CHECK (count > 0)");
   program.prompt();
-  while (upstream.outages().waiting() == 0) std::this_thread::yield();
+  while (upstream.outages().waiting().empty()) std::this_thread::yield();
   sql("ALTER TABLE perdure_perdure.commits DROP CONSTRAINT no_room");
   program.take(program.await_update().value());
   EXPECT_THAT(program.finish(), ContainsRegex("C INSERT 0 1\nZ I\nE FATAL [^\n]*has committed"));

@@ -344,7 +344,7 @@ TEST_F(ProxyRebuilds, ARestoredSiteLeavesTheOriginalsSessionAlone) {
   original.run_steps(2);
 
   copy.prompt();
-  while (other_site.outages().waiting() == 0) std::this_thread::yield();
+  while (other_site.outages().waiting().empty()) std::this_thread::yield();
   copy.stop(Mailbox::Stop::for_good);
 
   EXPECT_THAT(original.finish(), EndsWith("C INSERT 0 1\nC COMMIT\nZ I\n"));

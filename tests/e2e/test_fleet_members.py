@@ -115,6 +115,49 @@ def test_kill_after_does_not_count_a_wait_for_a_server_that_is_down(lone):
     assert "its fleet kills it" not in lone.run("events").stdout
 
 
+def outlast_kill_after_in_a_job(site: Site) -> None:
+    site.run("fleet", "scale", "w", 0)
+    await_status(site, stopping=1)
+    time.sleep(4)
+
+
+@pytest.mark.pinned
+def test_kill_after_does_not_count_a_wait_for_a_mapped_page(lone):
+    lone.run("storage", "put", "-", "matrix", input="m" * (64 << 20))
+    start_script(lone, """
+import mmap, os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+matrix = mmap.mmap(os.open("/m/matrix", os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+print("mapped")
+signal.sigwait([signal.SIGUSR1])
+matrix[40 << 20]""", 'mount = ["/m=storage-0"]')
+    lone.wait_for_lines("w-0", 1)
+    lone.kill("storage-0")
+    lone.run("kill", "--signal", "USR1", "w-0")
+    lone.wait_for("w-0", lambda one: "mapped file" in str(one["waiting_for"]))
+
+    outlast_kill_after_in_a_job(lone)
+
+    assert "its fleet kills it" not in lone.run("events").stdout
+
+
+def test_kill_after_counts_a_slow_statement_but_not_an_outage_of_the_database(empty_site, postgres):
+    site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1)
+    start_script(site, CLIENT + "pause()\ncursor.execute('SELECT pg_sleep(1000)')",
+                 'connect = ["5432=proxy-0"]', proxied.url)
+    site.wait_for_lines("w-0", 1)
+    postgres.order("stop")
+    site.run("kill", "--signal", "USR1", "w-0")
+    eventually(lambda: "waits for the database" in site.run("ps", "--stuck").stdout)
+
+    outlast_kill_after_in_a_job(site)
+    assert "its fleet kills it" not in site.run("events").stdout
+
+    postgres.start()
+    proxied.follow()
+    eventually(lambda: "its fleet kills it" in site.run("events").stdout)
+
+
 def test_kill_after_does_not_count_a_freeze_of_the_node(lone):
     kill_after_s = 4
     start(lone, 1, "holds", kill_after=kill_after_s)
@@ -176,6 +219,58 @@ def test_a_canary_that_is_undone_has_dropped_nothing_and_a_limit_set_meanwhile_s
     shown = lone.json("retain", "w-0")["processes"][0]
     assert (shown["keep_journal_bytes"], shown["keep_output_bytes"]) == (None, 2 << 20)
     assert journal_bytes(lone) == 20 * 4096
+
+
+@pytest.mark.parametrize("canary", ["has done a job", "was started"])
+def test_lower_limits_apply_only_once_a_program_has_passed_its_watch(lone, canary):
+    small = 'keep_journals = "1KiB"'
+    start(lone, 1, "journals", more='restart = "no"')
+    enqueue(lone, range(20))
+    await_no_jobs(lone)
+    if canary == "was started":
+        lone.run("kill", "w-0")
+    lone.run("apply", write(lone, "v2", 1, "journals", more=small, watch=3600))
+    await_releases(lone, ["v2"])
+    enqueue(lone, range(20, 21))
+    await_no_jobs(lone)
+
+    lone.run("fleet", "undo", "w", "--wait")
+    assert journal_bytes(lone) == 21 * 4096
+
+    if canary == "was started":
+        lone.run("kill", "w-0")
+    lone.run("apply", write(lone, "v3", 1, "journals", more=small), "--wait")
+    eventually(lambda: journal_bytes(lone) <= 4096, "the limit to apply")
+
+
+def test_a_revision_that_states_a_commands_limit_does_not_end_it(lone):
+    def limit() -> int | None:
+        return lone.json("retain", "w-0")["processes"][0]["keep_journal_bytes"]
+
+    def apply(release: str, size: str) -> None:
+        lone.run("apply", write(lone, release, 1, more=f'keep_journals = "{size}"'), "--wait")
+
+    start(lone, 1, more='keep_journals = "1KiB"')
+    lone.run("retain", "w-0", "--keep-journals", "all")
+    apply("v2", "all")
+    apply("v3", "2KiB")
+    assert limit() is None
+
+    lone.run("retain", "w-0", "--keep-journals", "2KiB")
+    apply("v4", "3KiB")
+    assert limit() == 3 << 10
+
+
+def test_a_limit_that_a_replacement_only_inherited_gives_way_to_a_fleets_file(lone):
+    run = ["run", "--detach", "--name", "w", "--count", 1, "--grant", "*-0", "-e", "MANNER=idles"]
+    open_accounts(lone).run(*run, "-e", "RELEASE=a", "--keep-journals", "1KiB", "--", WORKER)
+    lone.run("retain", "w-0", "--keep-output", "1MiB")
+    lone.run(*run, "-e", "RELEASE=b", "--replace", "--", WORKER)
+
+    lone.run("apply", write(lone, "v1", 1, more='keep_journals = "all"'), "--wait")
+
+    shown = lone.json("retain", "w-0")["processes"][0]
+    assert (shown["keep_journal_bytes"], shown["keep_output_bytes"]) == (None, 1 << 20)
 
 
 def test_a_member_waits_rather_than_drop_temporary_files_unless_its_file_allows_that(lone):

@@ -116,6 +116,24 @@ TEST(OwnerThatWasGivenUp, GetsNoRequestWhileAnyNodeKnowsOfALaterEra) {
   EXPECT_THAT(owner.asked_at, ElementsAre());
 }
 
+TEST(WaitingRequest, ReachesANodeThatIsAddedOrMovedMeanwhile) {
+  for (const NodeId node : {NodeId{0}, NodeId{1}}) {
+    sim::World world(1);
+    sim::Machine owners(world, address.host);
+    sim::Machine commands(world, "command");
+    const Owner& owner = owners.start<Owner>(false);
+    Command& command =
+        commands.start<Command>(std::map<NodeId, io::Address>{{NodeId{0}, {address.host, 9}}});
+    world.clock.run_for(5s);
+    ASSERT_THAT(owner.asked_at, ElementsAre());
+
+    command.client.add_nodes({{node, address}});
+    world.clock.run_for(5s);
+
+    EXPECT_EQ(owner.asked_at.size(), 2);
+  }
+}
+
 TEST(SpawnAtAHandOver, IsAskedAfreshIfItHadStartedNothing) {
   EXPECT_THAT(asked_at_of_copies(false), ElementsAre(100, 200));
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "process/life/weight.h"
+#include "site/config/site_watch.h"
 
 namespace perdure::cli {
 namespace {
@@ -48,7 +49,9 @@ MovedProcesses::MovedProcesses(const site::Context& context, std::set<NodeId> no
     : context_(context),
       nodes_(std::move(nodes)),
       client_(*context.loop, *context.network, context.site.node_addresses(),
-              context.site.shard_count, [](const auto&...) { return Result<>(); }) {
+              context.site.shard_count, [](const auto&...) { return Result<>(); }),
+      following_(site::follow_nodes(*context.loop, context.site.file,
+                                    std::bind_front(&remote::Client::add_nodes, &client_))) {
   for (const ProcessInfo& process : survey().processes) {
     if (nodes_.contains(NodeId{process.node()}) && has_run(process)) {
       awaited_.emplace(process.name(), process.shard());

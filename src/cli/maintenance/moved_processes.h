@@ -32,6 +32,7 @@ class MovedProcesses {
   const site::Context& context_;
   std::set<NodeId> nodes_;
   remote::Client client_;
+  Hold following_;
   bool excuses_waits_for_servers_ = false;
   /// Those that have yet to be seen running elsewhere, with their shards.
   std::map<std::string, ShardId> awaited_;

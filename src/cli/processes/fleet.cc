@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cli/wait_notice.h"
+#include "site/config/site_watch.h"
 
 namespace perdure::cli {
 namespace {
@@ -24,7 +25,9 @@ remote::Request request_for(const std::string& name) {
 Fleet::Fleet(site::Context context)
     : context_(std::move(context)),
       client_(*context_.loop, *context_.network, context_.site.node_addresses(),
-              context_.site.shard_count, std::bind_front(&Fleet::keep_waiting, this)) {}
+              context_.site.shard_count, std::bind_front(&Fleet::keep_waiting, this)),
+      following_(site::follow_nodes(loop(), site().file,
+                                    std::bind_front(&remote::Client::add_nodes, &client_))) {}
 
 std::unexpected<Error> Fleet::not_running() const {
   return fail(ECONNREFUSED, "the site is not running; {}",
@@ -47,7 +50,10 @@ Result<> Fleet::keep_waiting(const remote::Census& census, Duration waited) {
   if (waited > 1s && !is_patient_) {
     progress_.show(fmt::format("waiting for the site: {}", census.trouble));
   }
-  if (waited > long_wait) {
+  if (waited > long_wait && census.unlisted) {
+    say(fmt::format("waiting for this machine's site.toml to list node-{}, which the site has",
+                    census.unlisted->value()));
+  } else if (waited > long_wait) {
     say("waiting for the site, where some shards have no owner; `perdure status` says why");
   }
   return {};

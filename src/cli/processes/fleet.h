@@ -56,6 +56,7 @@ class Fleet {
 
   site::Context context_;
   remote::Client client_;
+  Hold following_;
   Progress progress_;
   bool is_patient_ = false;
   std::string said_;

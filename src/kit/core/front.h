@@ -30,6 +30,8 @@ class Front {
     std::function<void(const std::string& evidence)> on_disproved;
     /// Optional: a client says that this renewal waits.
     std::function<void(const Renewal&)> on_notice;
+    /// Optional: as in Service::kept_waiting.
+    std::function<std::optional<std::vector<ProcessId>>()> kept_waiting;
   };
   /// A message is sent at the end of the loop's turn, unless the loop is about to block.
   enum class Haste { usual, at_once };
@@ -98,6 +100,7 @@ class Front {
   Result<> note(const calls::Notice& notice);
   Result<> check(const calls::Hello& hello);
   Result<> check(const names::Position& known);
+  void answer_ping(Connection& connection);
   void reply(Connection& connection, Haste haste);
   void refuse(Connection& connection, const std::string& reason);
   void close(Connection& connection);

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "calls/channel.h"
 #include "fleet/names.h"
 #include "node/restart_policy.h"
 #include "node/watching/diagnosis.h"
@@ -74,13 +75,15 @@ void forbid_restart(History& history) {
   history.append(history.standing());
 }
 
-/// Of one that runs: by its node, or by a server that is down.
+/// Of one that runs: by its node, or by a server that is down or has lost its database.
 bool is_held_up(const Process& process) {
   const auto is_down = [&](const std::string& server) {
-    const auto state = process.facilities().client.state_of(server);
-    return !state.trouble.empty() && !state.is_retired;
+    calls::Client& client = process.facilities().client;
+    const auto state = client.state_of(server);
+    if (!state.trouble.empty()) return !state.is_retired;
+    return client.channel_to(server).keeps_waiting(process.history().id(), review_every);
   };
-  return process.live()->is_kept_waiting() ||
+  return process.live()->is_kept_waiting() || process.live()->page_wait() ||
          std::ranges::any_of(servers_awaited(*process.live()), is_down);
 }
 
@@ -273,10 +276,15 @@ void Members::review_soon(std::uint32_t index) {
 void Members::review_open() {
   int steps = 0;
   std::erase_if(open_, [&](std::uint32_t index) {
+    if (shard_.is_quiesced()) waits_.erase(index);
     if (shard_.is_quiesced() || steps == steps_max) return false;
     // One that has been stocked, and has had no plan yet.
     if (!slice_.has_plan()) return true;
     const Member member = look_at(index);
+    if (member.state != Member::State::absent && fleet::has_passed(plan(), member) &&
+        find(index)->history().drop_earlier_retention()) {
+      find(index)->wake();
+    }
     const Step step = fleet::next_step(plan(), index, member);
     if (step == Step::wait) {
       follow_wait(index, member);

@@ -304,8 +304,13 @@ std::string History::output_origin() const {
 }
 
 outside::Retention History::retention_in_force() const {
-  if (!is_at(Upgrade::WATCHED)) return retention();
+  if (!is_at(Upgrade::WATCHED) && !base_.has_earlier_retention()) return retention();
   return looser_of(retention(), base_.earlier_retention());
+}
+
+outside::Retention History::commanded_retention() const {
+  return base_.has_commanded_retention() ? base_.commanded_retention()
+                                         : differing_limits(retention(), spec().retention());
 }
 
 bool History::has_its_program() const {
@@ -319,13 +324,21 @@ void History::pass_on_limits(Base& other) const {
   if (spec().has_membership() && !other.spec().has_membership())
     *other.mutable_spec()->mutable_membership() = spec().membership();
   if (base_.has_memory_bytes_max()) other.set_memory_bytes_max(memory_bytes_max());
-  const outside::Retention commanded = commanded_limits(retention(), spec().retention());
-  if (commanded.ByteSizeLong() > 0) other.mutable_retention()->MergeFrom(commanded);
+  if (!has_retention()) return;
+  *other.mutable_commanded_retention() = commanded_retention();
+  const bool is_same_release = other.spec().membership().release() == spec().membership().release();
+  const outside::Retention& passed = is_same_release ? retention() : other.commanded_retention();
+  if (passed.ByteSizeLong() > 0) other.mutable_retention()->MergeFrom(passed);
 }
 
 Base History::first_base_with_limits(const outside::Spec& spec) const {
   Base next = first_base(spec);
   pass_on_limits(next);
+  const outside::Retention in_force = retention_in_force();
+  if (looser_of(next.retention(), in_force).SerializeAsString() !=
+      next.retention().SerializeAsString()) {
+    *next.mutable_earlier_retention() = in_force;
+  }
   if (next.has_memory_bytes_max()) next.mutable_spec()->set_memory_bytes_max(memory_bytes_max());
   if (retention().has_disk_bytes_max())
     next.mutable_spec()->set_disk_bytes_max(retention().disk_bytes_max());
@@ -370,7 +383,7 @@ Base History::successor() const {
   Base base = next_base(upgrade().spec());
   pass_size_to(base);
   base.set_running_ns(base_.running_ns());
-  *base.mutable_earlier_retention() = retention();
+  *base.mutable_earlier_retention() = retention_in_force();
   const bool keeps_leftovers = pass_on_leftovers(*base.mutable_checkpoint()->mutable_streams(),
                                                  upgrade_leftovers, base.spec().disk_bytes_max());
   if (const std::uint64_t most = base.spec().disk_bytes_max(); most > streams_.charged_bytes()) {
@@ -400,10 +413,23 @@ bool History::retain(const outside::Retention& change) {
     return limits.SerializeAsString() != before;
   };
   if (change.ByteSizeLong() == 0) return false;
-  bool has_changed = merge(*base_.mutable_retention());
+  const outside::Retention before = commanded_retention();
+  outside::Retention& commanded = *base_.mutable_commanded_retention() = without(before, change);
+  // To name the value in a fleet's file is the way to follow that file again.
+  const bool has_file = spec().membership().release() != 0;
+  commanded.MergeFrom(has_file ? differing_limits(change, spec().retention()) : change);
+  bool has_changed = commanded.SerializeAsString() != before.SerializeAsString();
+  has_changed |= merge(*base_.mutable_retention());
   if (base_.has_earlier_retention()) has_changed |= merge(*base_.mutable_earlier_retention());
   if (has_changed) append(standing());
   return has_changed;
+}
+
+bool History::drop_earlier_retention() {
+  if (!base_.has_earlier_retention() || is_at(Upgrade::WATCHED)) return false;
+  base_.clear_earlier_retention();
+  append(standing());
+  return true;
 }
 
 LogIndex History::join_fleet(std::uint64_t fleet) {
@@ -440,13 +466,16 @@ bool History::is_asleep() const {
          });
 }
 
-LogIndex History::limit_memory(std::uint64_t bytes) {
+bool History::limit_memory(std::uint64_t bytes) {
+  if (base_.has_memory_bytes_max() && bytes == memory_bytes_max()) return false;
   base_.set_memory_bytes_max(bytes);
-  return append(standing());
+  append(standing());
+  return true;
 }
 
 LogIndex History::append(Upgrade upgrade) {
   *base_.mutable_upgrade() = std::move(upgrade);
+  if (is_at(Upgrade::DONE)) base_.clear_earlier_retention();
   return append(standing());
 }
 
@@ -455,7 +484,8 @@ LogIndex History::take_back(const History& successor, std::string failure) {
   base_.set_generation(successor.generation() + 1);
   successor.pass_on_limits(base_);
   if (const outside::Retention& own = successor.base_.earlier_retention(); own.ByteSizeLong() > 0)
-    *base_.mutable_retention() = own;
+    *(base_.has_earlier_retention() ? base_.mutable_earlier_retention()
+                                    : base_.mutable_retention()) = own;
   auto& streams = *base_.mutable_checkpoint()->mutable_streams();
   StreamList own = take_leftovers(streams);
   successor.streams().save(streams);

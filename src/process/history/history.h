@@ -62,8 +62,10 @@ class History {
   [[nodiscard]] const Upgrade& upgrade() const { return base_.upgrade(); }
   [[nodiscard]] bool is_at(Upgrade::Stage stage) const { return upgrade().stage() == stage; }
   [[nodiscard]] const outside::Retention& retention() const { return base_.retention(); }
-  /// While an upgrade watches it, this keeps whatever the old program would too.
+  /// Until a program has passed its watch under its limits, this keeps what the old ones would too.
   [[nodiscard]] outside::Retention retention_in_force() const;
+  /// Those of its limits that `retain` has set.
+  [[nodiscard]] outside::Retention commanded_retention() const;
   [[nodiscard]] bool has_retention() const { return base_.has_retention(); }
   [[nodiscard]] std::uint64_t memory_bytes_max() const {
     return base_.has_memory_bytes_max() ? base_.memory_bytes_max() : spec().memory_bytes_max();
@@ -159,6 +161,8 @@ class History {
   LogIndex append(Standing standing) { return append(checkpoint(), std::move(standing)); }
   /// Sets the limits that `change` has. False if that changes nothing.
   bool retain(const outside::Retention& change);
+  /// Its program has passed a watch, so its own limits apply. False if they did already.
+  bool drop_earlier_retention();
   /// Applies expiries to one that has no life, and leaves its log as a replay needs it.
   LogIndex cut(const std::vector<Entry>& expiries);
   /// A fleet adopts it.
@@ -169,7 +173,8 @@ class History {
   LogIndex mark_asleep(std::uint64_t bytes);
   /// With the memory that it has come to hold since its checkpoint.
   LogIndex note_weight(std::uint64_t bytes);
-  LogIndex limit_memory(std::uint64_t bytes);
+  /// False if a command has set that limit already.
+  bool limit_memory(std::uint64_t bytes);
   /// The files of a new spec are on a quorum.
   LogIndex append(Upgrade upgrade);
   /// Takes the name and the streams back from a successor that has ended.

@@ -27,11 +27,18 @@ constexpr std::array limits{Limit{&Retention::has_output_bytes, &Retention::outp
 
 }  // namespace
 
-Retention commanded_limits(Retention present, const Retention& stated) {
+Retention differing_limits(Retention present, const Retention& stated) {
   for (const auto& [is_set, get, set, clear] : limits) {
     if ((stated.*is_set)() && (stated.*get)() == (present.*get)()) (present.*clear)();
   }
   return present;
+}
+
+Retention without(Retention all, const Retention& some) {
+  for (const Limit& limit : limits) {
+    if ((some.*limit.is_set)()) (all.*limit.clear)();
+  }
+  return all;
 }
 
 Retention looser_of(Retention one, const Retention& other) {

@@ -7,8 +7,11 @@
 namespace perdure::process {
 
 /// The limits of `present` that differ from those which its Spec has `stated`.
-[[nodiscard]] outside::Retention commanded_limits(outside::Retention present,
+[[nodiscard]] outside::Retention differing_limits(outside::Retention present,
                                                   const outside::Retention& stated);
+
+/// `all` without those limits on output and journals that `some` sets.
+[[nodiscard]] outside::Retention without(outside::Retention all, const outside::Retention& some);
 
 /// Keeps all the output and journals that either would. The limit on the disk is that of `one`.
 [[nodiscard]] outside::Retention looser_of(outside::Retention one, const outside::Retention& other);

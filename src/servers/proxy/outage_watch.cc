@@ -36,9 +36,11 @@ void OutageWatch::note_connected() {
   is_up_ = true;
 }
 
-std::size_t OutageWatch::waiting() {
+std::vector<ProcessId> OutageWatch::waiting() {
   const std::scoped_lock lock(mutex_);
-  return waits_.size();
+  std::vector<ProcessId> processes;
+  for (const Wait& wait : waits_) processes.push_back(wait.process);
+  return processes;
 }
 
 void OutageWatch::start_ping() {

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "base/id.h"
 #include "base/lifetime.h"
@@ -24,7 +25,8 @@ class OutageWatch {
   /// A session of that process has waited since `since`, and does while the result lasts.
   [[nodiscard]] Hold note_wait(ProcessId process, std::string why, Instant since);
   void note_connected();
-  [[nodiscard]] std::size_t waiting();
+  /// One for each session that waits.
+  [[nodiscard]] std::vector<ProcessId> waiting();
 
   /// If `is_idle`, nobody is held up by a short wait for the ping's answer.
   void report(metrics::Page& page, bool is_idle);

@@ -113,6 +113,10 @@ class Proxy final : public kit::Service {
     }
   }
 
+  std::optional<std::vector<ProcessId>> kept_waiting() const override {
+    return upstream_.outages().waiting();
+  }
+
   void report(metrics::Page& page) const override {
     page.gauge("perdure_proxy_sessions", "Programs' connections that it is serving.", sessions_);
     upstream_.outages().report(page, sessions_ == 0);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/timer.h"
 #include "site/config/site_file.h"
 
 namespace perdure::site {
@@ -14,6 +15,19 @@ std::optional<Site> SiteWatch::look() {
   if (site) return std::move(*site);
   spdlog::warn("keeping to the earlier site.toml: {}", site.error().message);
   return std::nullopt;
+}
+
+Hold follow_nodes(io::Loop& loop, Path file,
+                  std::function<void(const std::map<NodeId, io::Address>&)> take) {
+  const auto timer = std::make_shared<std::optional<io::Timer>>();
+  timer->emplace(loop, [&timer = *timer, file, watch = SiteWatch(file), take]() mutable {
+    timer->set_after(1s);
+    std::error_code ignored;
+    if (!std::filesystem::exists(file, ignored)) return;
+    if (const std::optional<Site> site = watch.look()) take(site->node_addresses());
+  });
+  (*timer)->set_after(1s);
+  return Hold([timer] {});
 }
 
 }  // namespace perdure::site

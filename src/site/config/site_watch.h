@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
+#include "io/loop.h"
 #include "site/site.h"
 
 namespace perdure::site {
@@ -18,5 +20,9 @@ class SiteWatch {
   Path file_;
   std::optional<std::filesystem::file_time_type> seen_;
 };
+
+/// For a command that may wait for long: about once a second, gives the nodes of an edited file.
+[[nodiscard]] Hold follow_nodes(io::Loop& loop, Path file,
+                                std::function<void(const std::map<NodeId, io::Address>&)> take);
 
 }  // namespace perdure::site

@@ -44,6 +44,7 @@ import atexit
 import json
 import signal
 from case import (
+    ours,
     output,
     native,
     SH_HEAD,
