@@ -90,6 +90,7 @@ bool MemoryRoom::Claim::request(std::uint64_t bytes, Purpose purpose) {
 
 bool MemoryRoom::Claim::try_wake() {
   if (place_) return false;
+  purpose_ = Purpose::take_turn;
   if (sleep_ != Sleep::awake && absent_bytes_ > 0) return join_line();
   sleep_ = Sleep::awake;
   recount();
@@ -117,6 +118,7 @@ bool MemoryRoom::Claim::fits() const {
 }
 
 void MemoryRoom::Claim::grant() {
+  if (place_ && is_due()) purpose_ = Purpose::take_turn;
   if (place_) room_.line_.erase(*std::exchange(place_, std::nullopt));
   refused_since_.reset();
   if (!is_evicted_) since_ = room_.loop_.now();
@@ -264,14 +266,14 @@ void MemoryRoom::admit() {
 }
 
 std::vector<MemoryRoom::Claim*> MemoryRoom::find_due() const {
-  if (line_.empty() || !line_.front()->is_due()) return {};
+  if (std::ranges::none_of(line_, &Claim::is_due)) return {};
   const auto stuck_bytes = [](const Claim* claim) {
     return claim->is_granted_ && claim->has_had_its_turn() && !claim->can_stop() ? claim->held_ : 0;
   };
   std::uint64_t stuck = 0;
   for (const Claim* claim : claims_) stuck += stuck_bytes(claim);
   std::vector<Claim*> due;
-  for (Claim* claim : line_ | std::views::take_while(&Claim::is_due)) {
+  for (Claim* claim : line_ | std::views::filter(&Claim::is_due)) {
     const std::uint64_t others = stuck - stuck_bytes(claim);
     if (others == 0 || others + claim->bytes_ <= capacity_) due.push_back(claim);
   }
@@ -319,6 +321,7 @@ void MemoryRoom::review() {
   capacity_ = all - all / own_divisor;
   if (held_ <= capacity_) fitted_at_ = loop_.now();
   if (held_ > capacity_ && !awaits_sleepers()) shrink_to_fit();
+  make_way_for_elders();
   take_turns();
   if (!std::exchange(was_short_, is_short()) && was_short_) {
     for (Claim* claim : claims_) {
@@ -352,6 +355,26 @@ void MemoryRoom::shrink_to_fit() {
   keep_the_oldest(staying, 0, Eviction::outgrown);
 }
 
+void MemoryRoom::make_way_for_elders() {
+  using enum Claim::Purpose;
+  std::vector<Claim*> rivals;
+  std::ranges::copy_if(line_, std::back_inserter(rivals), [](const Claim* claim) {
+    return claim->purpose_ == resume || claim->purpose_ == sleep;
+  });
+  if (rivals.empty()) return;
+  std::uint64_t kept = 0;
+  for (Claim* claim : claims_) {
+    if (!claim->is_granted_ || claim->is_leaving()) continue;
+    const bool is_on_its_turn = claim->purpose_ == take_turn && !claim->has_had_its_turn();
+    if (claim->sleep_ == Claim::Sleep::awake && !is_on_its_turn && claim->can_stop()) {
+      rivals.push_back(claim);
+    } else {
+      kept += claim->held_;
+    }
+  }
+  keep_the_oldest(rivals, kept, Eviction::outgrown);
+}
+
 void MemoryRoom::take_turns() {
   const std::vector<Claim*> due = find_due();
   if (due.empty()) return;
@@ -381,15 +404,25 @@ void MemoryRoom::keep_the_oldest(const std::vector<Claim*>& claims, std::uint64_
                                  Eviction why) {
   std::map<std::pair<Duration, std::uint64_t>, Claim*> by_age;
   for (Claim* claim : claims) by_age[{claim->holder_.born(), claim->ticket_}] = claim;
+  // An arrival is no reason to stop any for an excess that sleep may yet end.
+  const bool is_for_arrivals = !std::ranges::all_of(claims, &Claim::is_granted);
+  std::vector<Claim*> next;
+  bool has_evicted = false;
   for (const auto& [age, claim] : by_age) {
-    if (kept == 0 || claim->held_ == 0 || kept + claim->held_ <= capacity_) {
-      kept += claim->held_;
-    } else if (claim->can_stop()) {
-      claim->is_evicted_ = true;
+    const std::uint64_t bytes = claim->held_ + (claim->is_granted_ ? 0 : claim->wanted_);
+    const bool is_spared = is_for_arrivals && next.empty() && claim->is_granted_;
+    if (is_spared || kept == 0 || bytes == 0 || kept + bytes <= capacity_) {
+      kept += bytes;
+      if (!claim->is_granted_) next.push_back(claim);
+    } else if (claim->is_granted_ && claim->can_stop()) {
+      has_evicted = claim->is_evicted_ = true;
       claim->since_ = loop_.now();
       claim->holder_.evict(why);
     }
   }
+  if (!has_evicted) return;
+  for (Claim* claim : next | std::views::reverse)
+    line_.splice(line_.begin(), line_, *claim->place_);
 }
 
 }  // namespace perdure::node

@@ -21,8 +21,8 @@ namespace perdure::node {
 /// one line, and may use all the room. New processes come after them, and leave room for those of
 /// a lost rack.
 ///
-/// A process is stopped for only two reasons. If those that run have outgrown the node, the
-/// youngest stop. And one that has run for a whole `turn` stops for one that has waited as long.
+/// If those that run have outgrown the node, or an older one arrives, the youngest stop. And one
+/// that has run for a whole `turn` stops for one that has waited as long, whatever their ages.
 class MemoryRoom {
  public:
   struct Size {
@@ -59,11 +59,15 @@ class MemoryRoom {
     };
 
     enum class Purpose : std::uint8_t {
+      /// Younger ones stop for it, as for the next.
       resume,
       /// It comes back asleep. That takes little, so it may pass those that wait to run.
       sleep,
       /// A new program takes the place of one that held so much, and has yet to load.
       succession,
+      /// It had woken for a job, or been evicted. It stops nobody before it is due, and no elder's
+      /// arrival cuts its turn short.
+      take_turn,
     };
 
     Claim(MemoryRoom& room, Holder holder);
@@ -189,8 +193,10 @@ class MemoryRoom {
   /// Whether sleep may yet spare an eviction.
   [[nodiscard]] bool awaits_sleepers() const;
   void shrink_to_fit();
+  void make_way_for_elders();
   void take_turns();
-  /// Evicts those of `claims` that do not fit beside `kept` and their elders.
+  /// Evicts those of `claims` that do not fit beside `kept` and their elders. If it does, any of
+  /// them that has yet to be granted, and then fits, goes to the head of the line.
   void keep_the_oldest(const std::vector<Claim*>& claims, std::uint64_t kept, Eviction why);
   /// Those that have waited for a turn, in their order. It leaves out any that is kept from
   /// running by processes which cannot be stopped.

@@ -24,15 +24,18 @@ bool differ_much(std::uint64_t bytes, std::uint64_t logged) {
 
 }  // namespace
 
-bool ProcessMemory::request(Claim& claim, const process::History& history) {
+ProcessMemory::Claim::Purpose ProcessMemory::purpose_of(const process::History& history) {
   using enum Claim::Purpose;
-  return claim.request(history.bytes_to_resume(), history.checkpoint().count() == 0 ? succession
-                                                  : history.is_asleep()             ? sleep
-                                                                                    : resume);
+  if (history.checkpoint().count() == 0) return succession;
+  if (history.is_asleep()) return sleep;
+  return history.pages_on_demand() ? take_turn : resume;
 }
 
 bool ProcessMemory::request() {
-  return is_granted() || (refused() == nullptr && request(claim(), history_));
+  if (is_granted() || refused() != nullptr) return is_granted();
+  const bool takes_turn = std::exchange(was_evicted_, false);
+  return claim().request(history_.bytes_to_resume(),
+                         takes_turn ? Claim::Purpose::take_turn : purpose_of(history_));
 }
 
 bool ProcessMemory::try_wake() {
@@ -73,6 +76,10 @@ ProcessMemory::Claim::Holder ProcessMemory::holder() {
     bedtime_.on_awake(loop_.now());
     life->on_admitted();
   };
+  const auto evict = [this](MemoryRoom::Eviction why) {
+    was_evicted_ = true;
+    events_.evict(why);
+  };
   const auto idle_since = [this] {
     const Life* life = events_.live();
     return life != nullptr && life->could_sleep() ? std::optional(life->ran_at()) : std::nullopt;
@@ -81,7 +88,7 @@ ProcessMemory::Claim::Holder ProcessMemory::holder() {
           .limit_bytes = history_.memory_bytes_max(),
           .born = born,
           .can_stop = events_.can_stop,
-          .evict = events_.evict,
+          .evict = evict,
           .on_admitted = on_admitted,
           .on_shortage = events_.on_shortage,
           .idle_since = idle_since};

@@ -28,8 +28,8 @@ class ProcessMemory {
   ProcessMemory(io::Loop& loop, MemoryRoom& room, process::History& history, Events events)
       : loop_(loop), room_(room), history_(history), events_(std::move(events)) {}
 
-  /// Has `claim` ask for what a life of that history needs.
-  [[nodiscard]] static bool request(Claim& claim, const process::History& history);
+  /// Of a life of that history, unless it was evicted.
+  [[nodiscard]] static Claim::Purpose purpose_of(const process::History& history);
 
   [[nodiscard]] bool is_granted() const { return claim_ && claim_->is_granted(); }
   /// Null unless it waits for memory.
@@ -70,6 +70,8 @@ class ProcessMemory {
   Events events_;
   Bedtime bedtime_;
   std::unique_ptr<Claim> claim_;
+  /// Its last life was.
+  bool was_evicted_ = false;
 };
 
 }  // namespace perdure::node

@@ -47,7 +47,8 @@ bool Rehearsal::claim_memory(Part& part) {
       memory_,
       MemoryRoom::Claim::Holder{.fleet = std::string(remote::fleet_of(history.spec().name())),
                                 .born = [] { return Duration::max(); }});
-  if (!ProcessMemory::request(*claim, history)) give_up(part, Trouble::NO_MEMORY);
+  if (!claim->request(history.bytes_to_resume(), ProcessMemory::purpose_of(history)))
+    give_up(part, Trouble::NO_MEMORY);
   return !part.trouble;
 }
 

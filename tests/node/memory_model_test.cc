@@ -24,6 +24,8 @@ struct Habits {
   Duration rest{};
   /// How long its last checkpoint takes.
   Duration stop_time{};
+  /// What it asks for at first, and after a crash.
+  Claim::Purpose purpose{};
 };
 
 /// Does jobs, and sleeps between them. Some of its jobs end with a crash or an upgrade.
@@ -31,7 +33,7 @@ class Worker {
  public:
   Worker(io::Loop& loop, MemoryRoom& room, Duration born, Habits habits)
       : loop_(loop), room_(room), born_(born), habits_(habits) {
-    come_back(Claim::Purpose::resume);
+    come_back(habits_.purpose);
   }
 
   [[nodiscard]] Duration longest_wait() const {
@@ -54,11 +56,11 @@ class Worker {
             .on_admitted = [this] { go_on(); }};
   }
 
-  void come_back(Claim::Purpose purpose) {
+  void come_back(Claim::Purpose purpose, bool is_asleep = false) {
     next_ = {};
     stop_ = {};
     phase_ = Phase::stopped;
-    comes_to_sleep_ = purpose == Claim::Purpose::sleep;
+    comes_to_sleep_ = is_asleep;
     claim_ = std::make_unique<Claim>(room_, holder());
     if (!waits_since_) waits_since_ = loop_.now();
     if (claim_->request(comes_to_sleep_ ? asleep_bytes : habits_.bytes, purpose)) go_on();
@@ -77,7 +79,7 @@ class Worker {
   void end_job() {
     switch (loop_.random() % 20) {
       case 0:
-        return come_back(Claim::Purpose::resume);
+        return come_back(habits_.purpose);
       case 1:
         return come_back(Claim::Purpose::succession);
       case 2:
@@ -107,7 +109,7 @@ class Worker {
       // It goes to the back of the line, so its wait starts over.
       longest_wait_ = longest_wait();
       waits_since_.reset();
-      come_back(is_working() ? Claim::Purpose::resume : Claim::Purpose::sleep);
+      come_back(Claim::Purpose::take_turn, !is_working());
     });
   }
 
@@ -145,13 +147,15 @@ class MemoryModel : public ::testing::TestWithParam<int> {
   }
 
   std::vector<Habits> draw_mix(std::initializer_list<std::uint64_t> sizes_mib,
-                               std::initializer_list<Duration> jobs) {
+                               std::initializer_list<Duration> jobs,
+                               std::initializer_list<Claim::Purpose> purposes) {
     std::vector<Habits> mix(3 + chance_() % 10);
     for (Habits& habits : mix) {
       habits = {.bytes = pick(sizes_mib) * mib,
                 .job = pick(jobs) + chance_() % 1000 * 1ms,
                 .rest = pick<Duration>({1s, 20s, 10min}),
-                .stop_time = pick<Duration>({100ms, 2s, stop_time_max})};
+                .stop_time = pick<Duration>({100ms, 2s, stop_time_max}),
+                .purpose = pick(purposes)};
     }
     return mix;
   }
@@ -177,7 +181,8 @@ class MemoryModel : public ::testing::TestWithParam<int> {
 };
 
 TEST_P(MemoryModel, EachWaiterRunsWithinATurnOfEachOther) {
-  const std::vector<Habits> mix = draw_mix({30, 100, 300, 600, 900, 1500}, {2s, 40s, 4min, 100h});
+  const std::vector<Habits> mix = draw_mix({30, 100, 300, 600, 900, 1500}, {2s, 40s, 4min, 100h},
+                                           {Claim::Purpose::resume, Claim::Purpose::take_turn});
 
   const Node& node = run(mix, 3h);
 
@@ -186,7 +191,8 @@ TEST_P(MemoryModel, EachWaiterRunsWithinATurnOfEachOther) {
 }
 
 TEST_P(MemoryModel, ShortJobsOfAnySizeTakeTurnsAndNoneIsStopped) {
-  const std::vector<Habits> mix = draw_mix({30, 100, 300, 600, 900}, {2s});
+  const std::vector<Habits> mix =
+      draw_mix({30, 100, 300, 600, 900}, {2s}, {Claim::Purpose::take_turn});
 
   const Node& node = run(mix, 30min);
 

@@ -158,19 +158,31 @@ TEST_F(Memory, GrowthEvictsTheYoungestAndNoMoreThanItMust) {
   EXPECT_THAT(node.evicted, ElementsAre("c", "d"));
 }
 
-TEST_F(Memory, AnOlderOneThatArrivesStopsAYoungerOneOnlyInItsTurn) {
+TEST_F(Memory, AnOlderOneThatArrivesTakesAYoungerOnesPlaceAndKeepsItForATurn) {
   Claim& old = node.add("old");
   ASSERT_TRUE(node.add("young").request(600 * mib));
+  ASSERT_FALSE(node.add("youngest").request(600 * mib));
   EXPECT_FALSE(old.request(600 * mib));
+  world.clock.run_for(2s);
+  ASSERT_THAT(node.evicted, ElementsAre("young"));
+
+  node.claims.erase(std::next(node.claims.begin()));
+  world.clock.run_for(MemoryRoom::turn - 2s);
+  EXPECT_TRUE(old.is_granted());
+  EXPECT_THAT(node.evicted, ElementsAre("young"));
+  world.clock.run_for(4s);
+  EXPECT_THAT(node.evicted, ElementsAre("young", "old"));
+}
+
+TEST_F(Memory, AnOlderOneThatHasHadItsTurnWaitsForTheNext) {
+  Claim& old = node.add("old");
+  ASSERT_TRUE(node.add("young").request(600 * mib));
+  EXPECT_FALSE(old.request(600 * mib, Claim::Purpose::take_turn));
   world.clock.run_for(MemoryRoom::turn - 2s);
   EXPECT_THAT(node.evicted, ElementsAre());
 
   world.clock.run_for(4s);
-  ASSERT_THAT(node.evicted, ElementsAre("young"));
-  node.claims.pop_back();
-  EXPECT_FALSE(node.add("young").request(600 * mib));
-  world.clock.run_for(1ms);
-  EXPECT_TRUE(old.is_granted());
+  EXPECT_THAT(node.evicted, ElementsAre("young"));
 }
 
 TEST_F(Memory, OneThatCannotFitHoldsUpNoOther) {
