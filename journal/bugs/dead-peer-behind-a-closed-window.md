@@ -10,6 +10,6 @@
 
 **Not chosen.** The node's failure detector knows only nodes, and already closes its own links.
 
-**Test.** `DialledSocket.IsFoundSilentAfterThreeReviewsInARowWithNoPacket`.
+**Test.** `DialledSocket.IsFoundSilentAfterThreeReviewsInARowWithNoPacket`. On a real site, a stopped `perdure logs` kept its link for 120 s, and the node closed that 30 s after the command's machine had gone.
 
 **Cost.** A TCP proxy that sends no keep-alive probes, and reads nothing for over a minute, has its link closed.
