@@ -8,15 +8,12 @@ import functools
 import itertools
 import signal
 import threading
-from collections.abc import Callable
 from types import FrameType
 
 # It is many times as quick as `signal.getsignal`, which looks each handler up in an enum.
 from _signal import getsignal  # type: ignore[import]
 
-from ._unclaimed import on_raise
-
-_Handler = Callable[[int, FrameType | None], object]
+from ._unclaimed import Handler, run_handler
 
 _SIGNALS = sorted(signal.valid_signals())
 # Room for a struct sigaction.
@@ -27,16 +24,12 @@ _sigaction = ctypes.PyDLL(None).sigaction
 class _Watched:
     """It equals the handler that it wraps."""
 
-    def __init__(self, handler: _Handler) -> None:
+    def __init__(self, handler: Handler) -> None:
         functools.update_wrapper(self, handler, updated=())
         self._handler = handler
 
     def __call__(self, number: int, frame: FrameType | None) -> object:
-        try:
-            return self._handler(number, frame)
-        except BaseException:
-            on_raise()
-            raise
+        return run_handler(self._handler, number, frame)
 
     def __eq__(self, other: object) -> bool:
         return self._handler == other
@@ -55,7 +48,7 @@ def watch_handlers() -> bool:
     return True
 
 
-def _replace(number: int, handler: _Handler) -> None:
+def _replace(number: int, handler: Handler) -> None:
     """`signal.signal` alone would clear SA_RESTART, and displace a handler that C code has set."""
     action = _Action()
     if _sigaction(number, None, action) != 0:

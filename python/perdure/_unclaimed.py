@@ -10,6 +10,9 @@ import os
 import threading
 import weakref
 from collections.abc import Callable
+from types import FrameType
+
+Handler = Callable[[int, FrameType | None], object]
 
 # It does nothing, and runs no Python code.
 NOTHING: Callable[[], object] = tuple
@@ -40,21 +43,52 @@ class Unclaimed:
             self.claim()
 
     @classmethod
-    def settle_all(cls) -> None:
+    def before_fork(cls) -> None:
+        """A child may use a message that its parent never looks at."""
+        this_thread.forks += 1
+        spared = [reference() for reference in this_thread.suspended if reference is not None]
         for each in list(cls._all):
-            each.settle()
+            if each not in spared:
+                each.settle()
 
 
 class _Thread(threading.local):
     # From the thread's last call to a server. Only the main thread runs handlers, and has one.
     latest: "weakref.ref[Unclaimed] | None" = None
+    # What that was as each of the handlers that are running began.
+    suspended: "tuple[weakref.ref[Unclaimed] | None, ...]" = ()
+    forks = 0
 
 
 this_thread = _Thread()
 
 
-def on_raise() -> None:
-    """A signal's handler has raised in this thread."""
+def run_handler(handler: Handler, number: int, frame: FrameType | None) -> object:
+    """Nothing that a handler does shows that the code which it interrupted has its message.
+
+    Another handler can run at any call here, and sees to its own raise.
+    """
+    outer, suspended, forks = this_thread.latest, this_thread.suspended, this_thread.forks
+    try:
+        this_thread.latest, this_thread.suspended = None, suspended + (outer,)
+        try:
+            result = handler(number, frame)
+            if this_thread.latest is not None:
+                move_on()
+        except BaseException:
+            _on_raise()
+            raise
+        finally:
+            this_thread.latest, this_thread.suspended = outer, suspended
+    except BaseException:
+        _on_raise()
+        raise
+    if this_thread.forks != forks:
+        Unclaimed.before_fork()
+    return result
+
+
+def _on_raise() -> None:
     if this_thread.latest is not None and (latest := this_thread.latest()) is not None:
         latest.interrupt()
 
@@ -68,5 +102,4 @@ def move_on() -> None:
 
 
 atexit.register(move_on)
-# A child may use a message that its parent never looks at.
-os.register_at_fork(before=Unclaimed.settle_all)
+os.register_at_fork(before=Unclaimed.before_fork)

@@ -314,6 +314,10 @@ inline constexpr Quirk writes_left_behind{.until = 6};
 inline constexpr Quirk locks_in_stand_ins{.until = 6};
 /// A file lock could pass on while a closed connection had a request that was yet to be confirmed.
 inline constexpr Quirk commits_after_locks{.until = 6};
+/// Nobody looked for a circle of waits for record locks that spanned several servers.
+inline constexpr Quirk deadlocks_across_servers{.until = 6};
+/// SQLite's lock on a host's file was refused if that had changed since it was opened.
+inline constexpr Quirk stale_host_databases{.until = 6};
 /// A wait for a record lock could succeed after its descriptor had been closed.
 inline constexpr Quirk locks_after_close{.until = 6};
 /// A small private mapping of a mounted file was one plain read, which could mix two versions.
@@ -347,6 +351,8 @@ inline constexpr Quirk unbounded_buffers{.until = 6};
 
 /// A logged timeout stood, though its server had returned before the program came for it.
 inline constexpr Quirk stale_timeouts{.until = 6};
+/// A queue was not told at once of a dequeue that was claimed after its handle's close.
+inline constexpr Quirk untold_late_claims{.until = 6};
 /// The first write to a loopback connection failed if the peer had closed or shut its input.
 inline constexpr Quirk hasty_broken_connections{.until = 6};
 

@@ -94,6 +94,34 @@ print([(one.id, one.body) for one in left], len(jobs.list_set_aside()))
     assert last_words(lone) == expected
 
 
+@pytest.mark.parametrize("action, ending, expected", [
+    ("jobs.length()", "raise Rang", "[b'invoice'] 0"),
+    ("perdure.upgrade_point()", "raise Rang", "[b'invoice'] 0"),
+    ("os.fork() or os._exit(0); os.wait()", "raise Rang", "[b'invoice'] 0"),
+    ("jobs.enqueue('note')", "raise Rang", "[b'note'] 1"),
+    ("jobs.length()", "ring_later()", "[b'invoice'] 0"),
+    ("os.fork() or os._exit(0); os.wait()", "ring_later()", "[] 0")])
+def test_what_a_handler_does_claims_no_message_of_the_code_that_it_interrupted(
+        lone, action, ending, expected):
+    start(lone, f"""
+import os
+def ring_later(): signal.signal(signal.SIGUSR2, signal.getsignal(signal.SIGALRM))
+def handler(*_):
+    {action}
+    {ending}
+signal.signal(signal.SIGALRM, ring)
+signal.signal(signal.SIGUSR2, handler)
+def work(message):
+    for _ in range(2): signal.raise_signal(signal.SIGUSR2)
+jobs.enqueue("invoice")
+try: work(jobs.dequeue())
+except Rang: pass
+left = [jobs.dequeue().body for _ in range(jobs.length().waiting)]
+print(left, len(jobs.list_set_aside()))
+""")
+    assert last_words(lone) == expected
+
+
 DAEMON = "import threading; threading.Thread(target=lambda: signal.pause(), daemon=True).start()"
 
 
@@ -129,6 +157,20 @@ jobs.take().ack("paid")
 print(tuple(jobs.job("order-17")))
 """)
     assert last_words(lone) == "(1, 'done', b'paid')"
+
+
+@pytest.mark.parametrize("way", ["message = jobs.dequeue()",
+                                 "call = jobs.start_dequeue(); jobs.length()"])
+def test_a_message_that_is_read_after_its_queue_has_closed_counts_as_dequeued(lone, way):
+    start(lone, f"""
+jobs.enqueue_once("order-17", "invoice")
+message = None
+with jobs: {way}
+(message or call.wait()).body
+hold()
+""")
+    result = ("queue", "result", "jobs", "order-17", "--json")
+    eventually(lambda: '"dequeued"' in lone.run(*result, check=False).stdout)
 
 
 def test_a_message_that_is_given_but_unread_leaves_its_handle_unreadable(lone):

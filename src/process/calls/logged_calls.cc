@@ -461,9 +461,15 @@ void LoggedCalls::forget(CallId id) {
 }
 
 void LoggedCalls::claim(CallId id) {
+  // The close of its handle has passed it over, so another must tell the queue.
+  const Call& call = *table_->find(id);
+  std::optional<HandleId> spare;
+  if (!table_->handles().contains(call.handle) && !emulation_.has(quirk::untold_late_claims))
+    spare = table_->add_handle_like(call);
   table_->erase(id);
   takes_.on_claimed(id);
   log_claims(id);
+  if (spare) close(*spare);
 }
 
 // A process that is killed with no life has only its log to tell of them.
