@@ -133,14 +133,19 @@ enum {
   PERDURE_OP_LOCK = 0x110,
   /* (LOCK) -> () if it could be had, or else (type, first, after last, pid or 0 if another's) */
   PERDURE_OP_TEST_LOCK = 0x111 | PERDURE_OP_READ_BIT,
-  /* (LOCK, pid or 0) -> (), once it could be had. It takes no place among its handle's calls.
-   * With a pid, EDEADLK if this wait for a lock of fcntl(2) would close a circle of such waits. */
+  /* (LOCK, pid or 0, number or 0; marks) -> (), once it could be had. It takes no place among its
+   * handle's calls. With a pid, EDEADLK if this wait for a lock of fcntl(2) would close a circle of
+   * such waits. The number and the marks are those of its calls of PERDURE_OP_AWAIT_WAITERS. */
   PERDURE_OP_AWAIT_LOCK = 0x112 | PERDURE_OP_READ_BIT | PERDURE_OP_WAIT_BIT,
   /* Sent by the runtime. () -> (; a proof), if the caller may go on under its locks. */
   PERDURE_OP_CONFIRM_LOCKS = 0x113 | PERDURE_OP_READ_BIT,
   /* Sent by the runtime. (two times in ns since 1970) -> (). ENOLCK if between those another
    * program may have changed what the caller has seen here under its locks on other servers. */
-  PERDURE_OP_CHECK_GAP = 0x114 | PERDURE_OP_READ_BIT
+  PERDURE_OP_CHECK_GAP = 0x114 | PERDURE_OP_READ_BIT,
+  /* Sent by the runtime, while a pid that has locks here waits for one on another server.
+   * (pid, a number for that wait; marks) -> (; the marks of those who wait for it here), once they
+   * differ. EDEADLK if its own wait is among them. It takes no place among its handle's calls. */
+  PERDURE_OP_AWAIT_WAITERS = 0x115 | PERDURE_OP_READ_BIT | PERDURE_OP_WAIT_BIT
 };
 
 enum {
