@@ -41,18 +41,32 @@ void end_threads(System& system, Process& process, bool wakes_waiters,
   }
 }
 
+/// Whether its close may release the locks of files that were sent to it.
+bool has_files_in_flight(const UnixEndpoint* end) {
+  return end != nullptr && !end->state.has_backlog() &&
+         std::ranges::any_of(end->inbox, [](const auto& one) { return !one.files.empty(); });
+}
+
 /// Those whose other ends would show that the process has ended. A proxy's connection is not among
-/// them, since a release waits only for one that is closed.
+/// them, since a release waits only for one that has been left.
 files::DescriptorTable channels_of(System& system, const Process& process) {
   files::DescriptorTable channels;
   channels.set_limit(INT_MAX);
   for (const auto& [number, entry] : process.descriptors.entries()) {
     const auto* socket = dynamic_cast<const Socket*>(entry.file.get());
-    if (socket != nullptr ? !system.conversations().has_programs_end(socket->inner_end())
+    if (socket != nullptr ? !system.conversations().has_programs_end(socket->inner_end()) &&
+                                !has_files_in_flight(socket->inner_end())
                           : dynamic_cast<const PipeEnd*>(entry.file.get()) != nullptr)
       std::ignore = channels.put(number, entry.file, false);
   }
   return channels;
+}
+
+/// True if that has begun a release.
+bool close_channels(System& system, Process& process) {
+  const files::ReleaseId before = system.vfs().last_release();
+  process.descriptors = {};
+  return note_releases(system, process, before);
 }
 
 void release(System& system, Process& process, int wait_status) {
@@ -70,7 +84,7 @@ void release(System& system, Process& process, int wait_status) {
   process.context.folder = process.context.program = nullptr;
   process.space.reset();
   note_releases(system, process, before);
-  if (!awaits_releases || system.vfs().has_released(process.releases)) process.descriptors = {};
+  if (system.vfs().has_released(process.releases)) close_channels(system, process);
   if (wait_status != 0 && !system.ending)
     std::ranges::for_each(connected, &Conversation::on_child_failed);
   process.pending.clear();
@@ -90,6 +104,11 @@ void orphan_children(System& system, const Process& process) {
     std::ignore = send_signal(system, child,
                               signal_from(system, process, child.parent_death_signal, SI_USER));
   }
+}
+
+void leave_family(System& system, Process& process) {
+  hang_up_stopped_groups(system, process);
+  orphan_children(system, process);
 }
 
 void tell_parent(System& system, Process& child) {
@@ -124,7 +143,8 @@ void announce_exit(System& system, Process& child) {
                         system.conversations().has_stray_commit();
   child.awaits_writes = !vfs.has_released(child.releases) && !is_stuck;
   if (child.awaits_writes) return;
-  child.descriptors = {};
+  if (close_channels(system, child)) return announce_exit(system, child);
+  if (!system.has(quirk::unawaited_releases)) leave_family(system, child);
   files::WriteBehind* old = system.vfs().write_behind();
   if (old != nullptr && old->lost().on_process_ended(child.id) && child.wait_status == 0) {
     child.wait_status = W_EXITCODE(EX_IOERR, 0);
@@ -300,8 +320,7 @@ void end_process(System& system, Process& process, int wait_status, std::string 
   if (is_first) system.aftermath = {ending_of(system, wait_status, std::move(reason))};
   if (!(system.has(quirk::ends_with_first_process) ? is_first : is_last(system, process))) {
     release(system, process, wait_status);
-    hang_up_stopped_groups(system, process);
-    orphan_children(system, process);
+    if (system.has(quirk::unawaited_releases)) leave_family(system, process);
     announce_exit(system, process);
     if (is_first) begin_aftermath(system, wait_status);
     return;

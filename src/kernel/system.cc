@@ -81,6 +81,15 @@ int System::new_id() {
   return last_id_;
 }
 
+bool System::holds_socket(int process, const UnixEndpoint& socket) {
+  const Process* holder = find_process(process);
+  return holder != nullptr &&
+         std::ranges::any_of(holder->descriptors.entries(), [&](const auto& entry) {
+           const auto* file = dynamic_cast<const Socket*>(entry.second.file.get());
+           return file != nullptr && file->inner_end() == &socket;
+         });
+}
+
 Process* System::find_process(int id) {
   const auto found = processes_.find(id);
   return found == processes_.end() || found->second.reaped ? nullptr : &found->second;

@@ -174,6 +174,8 @@ class System {
   [[nodiscard]] files::Memo& ending_memo() { return ending_memo_; }
 
  private:
+  [[nodiscard]] bool holds_socket(int process, const UnixEndpoint& socket);
+
   void take_identity(Identity identity);
   [[nodiscard]] guest::HostOptions host_options(int trace) const;
   Result<std::shared_ptr<Space>> make_space(Result<std::unique_ptr<guest::AddressSpace>> guest);
@@ -194,7 +196,8 @@ class System {
   Lines lines_{outside_};
   files::Vfs vfs_;
   UnixNetwork unix_network_;
-  Conversations conversations_{outside_, unix_network_, vfs_};
+  Conversations conversations_{outside_, unix_network_, vfs_,
+                               std::bind_front(&System::holds_socket, this)};
   std::map<int, Process> processes_;
   std::map<int, Thread> threads_;
   files::Memo ending_memo_;

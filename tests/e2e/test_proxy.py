@@ -191,14 +191,24 @@ pause()
 
 
 LEAVES_A_REQUEST = r"""
-import fcntl
-def leave_a_request():
-    global lock, link
+import fcntl, socket
+link = None
+def connect():
+    global link
     link = psycopg2.connect(os.environ["URL"])
+def send(**bodies):
+    os.write(link.fileno(), b"".join(
+        kind.encode() + (len(body) + 4).to_bytes(4) + body for kind, body in bodies.items()))
+def insert(): send(Q=b"INSERT INTO legs VALUES (1)\0")
+def insert_and_then_sync():
+    send(P=b"\0INSERT INTO legs VALUES (1)" + bytes(3), B=bytes(8), E=bytes(5), H=b"")
+    send(S=b"")
+def leave_a_request(ask=insert):
+    global lock
+    link or connect()
     lock = os.open("/data/lock", os.O_CREAT | os.O_WRONLY)
     fcntl.flock(lock, fcntl.LOCK_EX)
-    query = b"INSERT INTO legs VALUES (1)\0"
-    os.write(link.fileno(), b"Q" + (len(query) + 4).to_bytes(4) + query)
+    ask()
     pause()
 """
 
@@ -207,7 +217,11 @@ def leave_a_request():
     "leave_a_request(); link.close(); print(flush=True); os.close(lock); pause()",
     "leave_a_request(); link.close(); print(flush=True); fcntl.flock(lock, fcntl.LOCK_UN); pause()",
     "leave_a_request(); print(flush=True); os._exit(0)",
-], ids=["close", "unlock", "exit"])
+    "leave_a_request(); socket.fromfd(link.fileno(), 2, 1).shutdown(socket.SHUT_RDWR); "
+    "print(flush=True); os.close(lock); pause()",
+    "leave_a_request(); os.fork() or (os.close(lock), os.read(os.pipe()[0], 1)); "
+    "os.close(link.fileno()); print(flush=True); fcntl.flock(lock, fcntl.LOCK_UN); pause()",
+], ids=["close", "unlock", "exit", "shutdown", "shared"])
 def test_a_file_lock_waits_for_a_slow_request_that_was_left_under_it(empty_site, postgres, ending):
     site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1, storage=1)
     proxied.options += ["--mount", "/data=storage-0"]
@@ -221,12 +235,17 @@ def test_a_file_lock_waits_for_a_slow_request_that_was_left_under_it(empty_site,
     assert postgres.sql("TABLE legs") == ["1"]
 
 
-def test_a_request_that_a_killed_child_left_under_a_file_lock_never_commits(empty_site, postgres):
+@pytest.mark.parametrize("start", [
+    "child = os.fork() or leave_a_request()",
+    "child = os.fork() or leave_a_request(insert_and_then_sync)",
+    "connect(); child = os.fork() or leave_a_request()",
+], ids=["query", "lone_sync", "inherited"])
+def test_a_request_that_a_killed_child_left_under_a_file_lock_never_commits(
+        empty_site, postgres, start):
     site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1, storage=1)
     proxied.options += ["--mount", "/data=storage-0"]
     with legs_locked(postgres):
-        proxied.start(LEAVES_A_REQUEST + """
-child = os.fork() or leave_a_request()
+        proxied.start(LEAVES_A_REQUEST + start + """
 pause()
 os.kill(child, signal.SIGKILL)
 os.wait()

@@ -28,6 +28,21 @@ constexpr std::array ways_to_close{
     Code{"EndOfPipe",
          "r, w = os.pipe(); os.fork() or (use(), os._exit(0)); os.close(w); os.read(r, 1); "
          "print('closed')"},
+    Code{"Zombie",
+         "child = os.fork() or (use(), os._exit(0))\n"
+         "for _ in range(99):\n"
+         "    if ') Z ' in open(f'/proc/{child}/stat').read(): break\n"
+         "    time.sleep(0.1)\n"
+         "else: os.wait()\n"
+         "print('closed')"},
+    Code{"NewParent",
+         "r, w = os.pipe(); parent = os.getpid()\n"
+         "if os.fork(): use(); os._exit(0)\n"
+         "for _ in range(99):\n"
+         "    if os.getppid() != parent: break\n"
+         "    time.sleep(0.1)\n"
+         "else: os.close(w); os.read(r, 1)\n"
+         "print('closed')"},
 };
 
 /// Its /tmp is a personal site's, and is the same folder as its working folder.
@@ -82,6 +97,17 @@ INSTANTIATE_TEST_SUITE_P(
 
 TEST_P(LockedFile, IsFreeBeforeAnybodyIsTold) {
   Job job(program());
+  job.expect_silence_during(job.outside.stalls_unlocks);
+  EXPECT_EQ(job.finish(), (Outcome{0, "closed\n"}));
+}
+
+TEST(Releases, AnExitAwaitsALockThatWasInFlightInItsSocket) {
+  Job job(R"(
+import socket
+if not os.fork():
+    fd = make_file("f"); fcntl.flock(fd, fcntl.LOCK_EX)
+    a, b = socket.socketpair(); socket.send_fds(a, [b"."], [fd]); os.close(fd); os._exit(0)
+os.wait(); print("closed"))");
   job.expect_silence_during(job.outside.stalls_unlocks);
   EXPECT_EQ(job.finish(), (Outcome{0, "closed\n"}));
 }

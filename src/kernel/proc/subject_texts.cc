@@ -5,6 +5,7 @@
 #include "kernel/signals/sending.h"
 #include "kernel/time/cpu_time.h"
 #include "kernel/usage.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -17,6 +18,8 @@ const std::string& name_of(const Subject& subject) {
 
 std::string_view state_of(const Subject& subject) {
   const Thread* thread = subject.thread;
+  if (subject.process.awaits_writes && !subject.system.has(quirk::unawaited_releases))
+    return "D (disk sleep)";
   if (thread == nullptr) return "Z (zombie)";
   if (subject.process.stopped) return "T (stopped)";
   if (thread == subject.system.calling_thread || thread->can_run()) return "R (running)";

@@ -34,8 +34,12 @@ std::uint64_t bytes_shown(const outside::Output& output) {
 }  // namespace
 
 Conversation::Conversation(outside::Outside& outside, UnixNetwork& network, files::Vfs& vfs,
-                           SavedConversation state)
-    : outside_(outside), network_(network), vfs_(vfs), state_(std::move(state)) {
+                           const HoldsSocket& holds_socket, SavedConversation state)
+    : outside_(outside),
+      network_(network),
+      vfs_(vfs),
+      holds_socket_(holds_socket),
+      state_(std::move(state)) {
   for (const calls::Note& note : state_.notes()) notes_.emplace(note.key(), note.value());
   state_.clear_notes();
 }
@@ -94,14 +98,35 @@ bool Conversation::has_unanswered_request() const {
       std::clamp(state_.answered(), state_.kept_from(), state_.kept_from() + unanswered.size()) -
       state_.kept_from());
   return state_.answered() < state_.kept_from() || (!unanswered.empty() && unanswered != goodbye) ||
-         own_end().inbox_bytes > goodbye.size();
+         has_unsent_request();
+}
+
+bool Conversation::has_unsent_request() const {
+  const UnixEndpoint& end = own_end();
+  if (vfs_.has(quirk::commits_after_locks)) return end.inbox_bytes > goodbye.size();
+  return !end.state.corked().empty() || (!end.inbox.empty() && end.inbox.front().bytes != goodbye);
+}
+
+bool Conversation::is_left() const {
+  const UnixEndpoint* const end = programs_end();
+  if (end == nullptr) return true;
+  const int sender = own_end().state.traffic().writer();
+  return !vfs_.has(quirk::commits_after_locks) &&
+         (end->state.input_shut() || (sender != 0 && !holds_socket_(sender, *end)));
 }
 
 // A lock that has been closed counts until it is released, which is after the next `advance`.
 void Conversation::note_locks() {
   if (vfs_.has(quirk::commits_after_locks)) return;
-  if (!has_unanswered_request()) state_.clear_is_asked_under_lock();
-  if (own_end().inbox_bytes > 0 && vfs_.holds_server_locks()) state_.set_is_asked_under_lock(true);
+  if (!has_unanswered_request()) {
+    state_.clear_is_asked_under_lock();
+    // Another process may go on with it.
+    if (!is_closed() && !state_.rests_on_locks()) state_.clear_is_abandoned();
+  }
+  if (has_unsent_request() && vfs_.holds_server_locks()) state_.set_is_asked_under_lock(true);
+  // The lock must not wait for somebody to read the answer.
+  if (state_.output().size() > unread_bytes_max && !is_closed() && has_stray_commit())
+    state_.set_is_abandoned(true);
 }
 
 bool Conversation::is_under_locks() const {
@@ -112,9 +137,9 @@ bool Conversation::is_under_locks() const {
 bool Conversation::has_stray_commit() const {
   if (vfs_.has(quirk::unawaited_commits))
     return state_.is_abandoned() && state_.rests_on_locks() && has_call();
-  if (state_.rests_on_locks()) return state_.is_abandoned() || is_closed();
+  if (state_.rests_on_locks()) return state_.is_abandoned() || is_left();
   // One that has been abandoned will get no confirmation.
-  return state_.is_asked_under_lock() && is_closed() && must_finish();
+  return state_.is_asked_under_lock() && must_finish() && is_left();
 }
 
 Result<> Conversation::linger() {
@@ -133,7 +158,7 @@ Result<> Conversation::linger() {
 
 void Conversation::on_child_failed() {
   note_locks();
-  if (is_closed() && state_.is_asked_under_lock()) abandon();
+  if (is_left() && state_.is_asked_under_lock()) abandon();
 }
 
 void Conversation::abandon() {
@@ -141,7 +166,7 @@ void Conversation::abandon() {
   note_locks();
   state_.set_is_abandoned(true);
   // `advance` acts on its failure.
-  std::ignore = linger();
+  if (is_closed() || vfs_.has(quirk::commits_after_locks)) std::ignore = linger();
 }
 
 Result<> Conversation::take_answer() {
@@ -235,6 +260,8 @@ Result<> Conversation::speak() {
     const Result<> held = vfs_.confirm_locks(memo_);
     if (!held && files::must_run_again(held.error())) return {};
     memo_.clear();
+    if (held && state_.is_abandoned() && has_outlived_a_lock())
+      return fail(EIO, "its request was sent under a file lock and then abandoned");
     if (!held || has_outlived_a_lock()) return fail(EIO, "the program has lost a file lock");
   }
   if (!state_.has_prompt() && !make_prompt()) return {};
@@ -256,7 +283,9 @@ bool Conversation::has_outlived_a_lock() const {
 
 bool Conversation::make_prompt() {
   const bool is_start = state_.token() == 0;
-  const bool has_room = state_.output().empty() || programs_end() == nullptr;
+  const bool has_room = state_.output().empty() || is_closed() ||
+                        (state_.output().size() <= unread_bytes_max && has_stray_commit() &&
+                         !vfs_.has(quirk::commits_after_locks));
   const bool has_input = state_.wish() == Update::INPUT && own_end().inbox_bytes > 0;
   const bool is_due = state_.wish() == Update::CONFIRMATION ||
                       (has_room && (state_.wish() == Update::ROOM || has_input));

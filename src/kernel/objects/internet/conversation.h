@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 
@@ -10,12 +11,15 @@
 
 namespace perdure::kernel {
 
+/// Whether the process with this ID has a descriptor of that socket.
+using HoldsSocket = std::function<bool(int process, const UnixEndpoint& socket)>;
+
 /// The program's end of calls/conversation.proto. The program holds one end of a loopback
 /// connection, and this holds the other, so all of it lies in the image.
 class Conversation {
  public:
   Conversation(outside::Outside& outside, UnixNetwork& network, files::Vfs& vfs,
-               SavedConversation state);
+               const HoldsSocket& holds_socket, SavedConversation state);
   Result<> restore(files::Restorer& restorer);
 
   /// Acts on an answer, and starts the next call. True if the program's socket has changed.
@@ -26,12 +30,14 @@ class Conversation {
   [[nodiscard]] bool is_busy() const { return has_call() || memo_.has_calls(); }
   /// The program has ended with a failure, so its last requests need not finish.
   void abandon();
-  /// The same for a child process, if its end has closed the socket amid a request under a file
+  /// The same for a child process, if its end has left a request that was sent under a file
   /// lock. That request may be stuck for good, and must not keep the lock from passing on.
   void on_child_failed();
   /// Null once the program has closed it.
   [[nodiscard]] UnixEndpoint* programs_end() const { return network_.find(own_end().state.peer()); }
   [[nodiscard]] bool is_closed() const { return programs_end() == nullptr; }
+  /// Whoever sent the latest bytes can no longer read the answer. Others may still have the socket.
+  [[nodiscard]] bool is_left() const;
   /// The program has left it with a request under file locks that may yet commit, which their next
   /// holder must not miss.
   [[nodiscard]] bool has_stray_commit() const;
@@ -47,6 +53,7 @@ class Conversation {
   [[nodiscard]] bool has_call() const { return state_.call() != 0; }
   [[nodiscard]] bool must_finish() const;
   [[nodiscard]] bool has_unanswered_request() const;
+  [[nodiscard]] bool has_unsent_request() const;
   void note_locks();
   /// Whether a commit now would be under file locks.
   [[nodiscard]] bool is_under_locks() const;
@@ -72,6 +79,7 @@ class Conversation {
   outside::Outside& outside_;
   UnixNetwork& network_;
   files::Vfs& vfs_;
+  const HoldsSocket& holds_socket_;
   files::Memo memo_{outside_};
   SavedConversation state_;
   std::map<std::string, std::string> notes_;

@@ -22,7 +22,7 @@ void Conversations::abandon() { std::ranges::for_each(all_, &Conversation::aband
 std::vector<Conversation*> Conversations::still_connected() {
   std::vector<Conversation*> found;
   for (Conversation& conversation : all_) {
-    if (!conversation.is_closed()) found.push_back(&conversation);
+    if (!conversation.is_left()) found.push_back(&conversation);
   }
   return found;
 }
