@@ -10,6 +10,6 @@
 
 **Test.** `StorageTest.AWriteOverSharedBlocksThatOnlyPartlyFitsHasNoEffect`, which failed without the fix.
 
-**Cost.** One more system call for each overwrite of several blocks, and on XFS a copy of those that are shared. Not timed. Btrfs and ZFS have no such call.
+**Cost.** One more system call for each overwrite of several blocks, and on XFS a copy of those that are shared. Not timed. Btrfs and ZFS have no such call, so there a write of several blocks needs twice its size and 1 MiB to be free (`AnOverwriteOnBtrfsThatOnlyPartlyFitsHasNoEffect`). That takes one more system call on every file system.
 
 **Failed attempts.** The first test cloned the whole file, and passed: XFS reserves for one extent at once.

@@ -53,6 +53,25 @@ TEST_F(QueueKeys, ARepeatAddsNothingAtAnyStageAndAnotherBodyIsRefused) {
   EXPECT_THAT(length(), HasNumbers(0, 0));
 }
 
+TEST_F(QueueKeys, OnAFullDiskAnAckWaitsOnlyIfItLeavesMoreThanItFrees) {
+  const std::string result(20'000, 'r');
+  once("large", std::string(result.size(), 'b'));
+  producer.call(feed, make_operation(PERDURE_OP_ENQUEUE, {}, {"no key"}));
+  once("small", "body");
+  for (int job = 0; job < 3; ++job) take();
+  fake_disk().full = true;
+  producer.start(feed, make_operation(PERDURE_OP_ENQUEUE, {}, {std::string(100'000, 'x')}));
+  world.run_for(100ms);
+  // As when the reserve is drawn on. The server counts as full for a second.
+  fake_disk().full = false;
+
+  for (const std::int64_t id : {1, 2, 3}) {
+    const CallId call = life.start(jobs, make_operation(PERDURE_OP_ACK, {id}, {result}));
+    world.run_for(100ms);
+    EXPECT_EQ(life.answered(call), id != 3) << id;
+  }
+}
+
 TEST_F(QueueKeys, EachClientAndEachQueueHasKeysOfItsOwn) {
   Handle root = life.attach(queue.name);
   Handle other = life.open(root, make_operation(PERDURE_OP_OPEN_QUEUE, {}, {"other"}));

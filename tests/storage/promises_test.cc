@@ -85,6 +85,28 @@ TEST_F(StorageTest, AWriteOverSharedBlocksThatOnlyPartlyFitsHasNoEffect) {
   EXPECT_TRUE(get("file") == old);
 }
 
+TEST_F(StorageTest, AnOverwriteOnBtrfsThatOnlyPartlyFitsHasNoEffect) {
+  const Path disk = scratch_.path() / "disk";
+  if (!enter_new_mount_namespace() ||
+      !shell("PATH=$PATH:/sbin; mkdir disk && truncate -s 300M btrfs && mkfs.btrfs -qK btrfs && "
+             "mount -o loop btrfs disk")) {
+    GTEST_SKIP() << "it needs root, loop devices and Btrfs";
+  }
+  const Hold unmount([&] { ::umount2(disk.c_str(), MNT_DETACH); });
+  serve(disk);
+  const std::string old(1 << 20, 'o');
+  put("file", old);
+  const Handle file = open("file");
+  ASSERT_TRUE(
+      shell("cd disk && head -c 600K /dev/zero > last && sync -f . && for turn in 1 2 3; do "
+            "dd if=/dev/zero of=filler-$turn bs=64k 2>/dev/null; sync -f .; done; "
+            "rm last && sync -f ."));
+
+  EXPECT_EQ(call(file, PERDURE_OP_WRITE, {0}, {std::string(old.size(), 'n')}).error(), ENOSPC);
+
+  EXPECT_TRUE(get("file") == old);
+}
+
 TEST_F(StorageTest, APromisedWriteIsPutBackIfItsRoomIsTakenAfterItsCommit) {
   const Path disk = scratch_.path() / "disk";
   std::filesystem::create_directory(disk);

@@ -33,6 +33,9 @@ class Keys {
 
   Result<Key> find(const KeyStore::Name& name);
   std::optional<KeyStore::Ending> ending_of(const Key& key, std::int64_t id);
+  [[nodiscard]] bool keeps_result_of(Queue queue, std::int64_t id) const {
+    return may_have_any_ && store_->has_keys(queue) && store_->find_holder(id);
+  }
   /// False if that message has no key.
   bool finish(Queue queue, std::int64_t id, int state, std::string_view result, Duration now);
 

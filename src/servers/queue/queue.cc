@@ -146,8 +146,16 @@ class Queues final : public kit::Service {
   kit::WhenFull when_full(const Call& call) const override {
     const bool adds = call.code() == PERDURE_OP_ENQUEUE_ONCE ||
                       call.code() == PERDURE_OP_ENQUEUE_BATCH_ONCE ||
-                      (call.code() == PERDURE_OP_ACK && call.string(0).size() > reason_bytes_max);
+                      (call.code() == PERDURE_OP_ACK && leaves_more(call));
     return adds ? kit::WhenFull::wait : Service::when_full(call);
+  }
+
+  /// Of an ack. Many such would use up the reserve, and then nothing could be removed.
+  [[nodiscard]] bool leaves_more(const Call& call) const {
+    const std::size_t bytes = call.string(0).size();
+    const Number id = call.number(0);
+    return bytes > reason_bytes_max && keys_.keeps_result_of(call.object.id, id) &&
+           bytes > reason_bytes_max + messages_->body_of(call.object.id, id).value_or("").size();
   }
 
   void on_parting(const Call& call) override {

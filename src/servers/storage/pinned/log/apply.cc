@@ -1,7 +1,9 @@
 #include "servers/storage/pinned/log/apply.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -18,6 +20,21 @@ Result<> unknown_kind(const Intent& intent) {
   return fail(EBADMSG, "an intent is of the unknown kind {}", static_cast<int>(intent.kind()));
 }
 
+/// These two need new blocks for any write, and cannot set those aside. So all that can be done is
+/// to see that there are plenty, since their counts are rough.
+Result<> check_room_to_copy(int fd, std::int64_t count) {
+  constexpr long zfs_magic = 0x2fc12fc1;
+  constexpr std::int64_t margin_bytes = 1 << 20;
+  struct statfs system{};
+  if (::fstatfs(fd, &system) != 0 ||
+      (system.f_type != BTRFS_SUPER_MAGIC && system.f_type != zfs_magic)) {
+    return {};
+  }
+  if (std::cmp_less(system.f_bavail * system.f_bsize, 2 * count + margin_bytes))
+    return fail(ENOSPC);
+  return {};
+}
+
 /// A write within one block is made whole or not at all.
 Result<> reserve_room(const Inode& file, std::optional<std::int64_t> offset, std::int64_t count) {
   const Status status = TRY(file.status());
@@ -26,6 +43,7 @@ Result<> reserve_room(const Inode& file, std::optional<std::int64_t> offset, std
   const std::int64_t start = offset.value_or(size);
   if (start % block + count <= block) return {};
   const int writer = TRY(file.writer());
+  TRY(check_room_to_copy(writer, count));
   // XFS copies the blocks that a clone shares, as a mapping's snapshot does, when they are written.
   if (start < size &&
       ::fallocate(writer, FALLOC_FL_UNSHARE_RANGE | FALLOC_FL_KEEP_SIZE, start,
