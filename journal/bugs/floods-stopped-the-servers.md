@@ -19,6 +19,9 @@ The payer beside 200 floods hung in its one run with only the first change. With
 
 **Cost.** A larger database, and new space for large files, still stop once processes have taken that room.
 
+**A later fix.** Floods are curbed once the room is *tight*. On a disk of over 1.5 GiB that was at 256 MiB, exactly where volumes stop, so eight floods left 235 MiB and a storage server refused a file.
+It is now at 512 MiB, and the same floods left 403 MiB (`floods-stop-a-servers-writes`). The room is still tight only below half of what the node holds, so floods can stop a large server on a disk that is mostly taken by others.
+
 **Failed attempts.** At first only the database's size counted. A storage server that had filled the disks with files then gave `ENOSPC` without calling itself full, which failed a test.
 
 A headroom of three tenths, or 384 MiB. The ledger then wrote, but the new payer never finished in 6 runs of 23, and

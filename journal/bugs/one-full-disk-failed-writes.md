@@ -7,6 +7,7 @@ Each error was recorded and had no effect, so nothing was lost.
 
 **Fix.** A server is told that the disks are full only if that also holds with the members that are in touch and being refilled. Until they are proven, its writes go on, or wait for a trim.
 
-**Left as it is.** With one member away and another full, writes still fail, since that may last.
+At first, writes still failed with one member away and another full. Now a member counts with its last known room for two minutes after it fell silent, which covers a reboot. Writes wait meanwhile, and so do removals that come after them.
+After that they get `ENOSPC`, so that removals can free the full disk.
 
-**Test.** `ReplicatedVolumes.OneFullDiskFailsNoWriteWhileAnotherMemberIsRefilled`.
+**Test.** `ReplicatedVolumes.OneFullDiskFailsNoWriteWhileAnotherMemberIsRefilled` and `OneFullDiskFailsNoWriteUntilAnotherMemberHasBeenAwayForLong`.

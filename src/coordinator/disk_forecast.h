@@ -9,8 +9,8 @@ namespace perdure::coordinator {
 /// How full the nodes' disks will be, once the replicas that are being built are whole.
 ///
 /// Nodes keep one copy of a blob for all their shards, so a shard's size is an estimate: the mean
-/// replica's on its members, or its processes' memory if that is more. It leaves out the copies of
-/// replicated volumes, so a newcomer's disk must be watched as well.
+/// replica's on its members, or its processes' memory if that is more. To that come the copies of
+/// replicated volumes, as their owner has measured them. A newcomer's disk must be watched as well.
 class DiskForecast {
  public:
   explicit DiskForecast(const Survey& survey);
@@ -23,12 +23,15 @@ class DiskForecast {
 
  private:
   struct Disk {
+    /// With the copies of its volume shards.
     double held_bytes = 0;
     /// What it holds and has room for. Others' files are no part of it.
     double usable_bytes = 0;
     double mean_replica_bytes = 0;
   };
 
+  /// Of its log and blobs; and with its copies.
+  [[nodiscard]] double logged_bytes_of(const ShardView& shard) const;
   [[nodiscard]] double bytes_of(const ShardView& shard) const;
   /// 0 if its size is unknown.
   [[nodiscard]] double fullness(NodeId node, double more_bytes) const;

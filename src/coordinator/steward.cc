@@ -292,7 +292,8 @@ class Steward::Round final : Relief::Means {
     };
     return (survey_.low.contains(newcomer) || survey_.full.contains(newcomer)) &&
            std::ranges::all_of(members_of(shard.config()), [&](NodeId member) {
-             return terrain_.may_hold(member) && room_of(member) / 2 > room_of(newcomer);
+             return !survey_.disks.contains(member) ||
+                    (terrain_.may_hold(member) && room_of(member) / 2 > room_of(newcomer));
            });
   }
 
@@ -303,11 +304,11 @@ class Steward::Round final : Relief::Means {
       return !is_away_for(node, steward_.patience_.repair / 4);
     };
     const std::optional<NodeId> newcomer = newcomer_of(shard);
-    const bool is_too_small = newcomer && is_outgrown(*newcomer, shard);
+    const bool is_too_small =
+        newcomer && (is_outgrown(*newcomer, shard) || survey_.full.contains(*newcomer));
     if (is_too_small) steward_.copy_failures_.note(shard, *newcomer, now_);
-    const bool lacks_newcomer =
-        newcomer && (!is_here(*newcomer) || !terrain_.may_hold(*newcomer) || is_too_small ||
-                     shard.is_failing(*newcomer) || survey_.full.contains(*newcomer));
+    const bool lacks_newcomer = newcomer && (!is_here(*newcomer) || !terrain_.may_hold(*newcomer) ||
+                                             is_too_small || shard.is_failing(*newcomer));
     const store::DecidingSet next{.members = Nodes(config.next().begin(), config.next().end())};
     if (lacks_newcomer || (shard.status.needs_spares() && !next.has_majority(is_here))) {
       propose(shard, members_of(config), {});

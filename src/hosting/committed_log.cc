@@ -17,7 +17,7 @@ void CommittedLog::follow(const store::FollowedShard& shard, Instant now,
     base_ = shard.base();
     // What it has missed so, the summary that follows the base makes up for.
     read_ = std::max(read_, base_);
-    for (auto& [id, logged] : volumes_) trim(logged, base_);
+    for (auto& [id, logged] : volumes_) trim(logged, base_, &shard);
     std::erase_if(summaries_, [&](const Summary& summary) { return summary.index <= base_; });
   }
   while (trouble_.empty() && read_ < shard.settled()) {
@@ -83,21 +83,24 @@ void CommittedLog::add(const volumes::ServerRecordView& record, const store::Ent
   size_bytes_ += size_bytes;
 }
 
-void CommittedLog::trim(LoggedVolume& logged, store::LogIndex through) {
+void CommittedLog::trim(LoggedVolume& logged, store::LogIndex through,
+                        const store::FollowedShard* shard) {
   for (auto& records = logged.records; !records.empty() && records.front().index <= through;
        records.pop_front()) {
-    add_arrear(logged, records.front());
+    add_arrear(logged, records.front(), shard);
     logged.trimmed = records.front().stamp;
     logged.size_bytes -= records.front().size_bytes;
     size_bytes_ -= records.front().size_bytes;
   }
 }
 
-void CommittedLog::add_arrear(LoggedVolume& logged, const LoggedVolume::Record& record) {
-  // A record's blob goes with the trim.
-  const bool has_blob = record.size_bytes > record.entry.weight();
-  if (has_blob || arrears_bytes_ + record.size_bytes > arrears_bytes_max_) {
-    return forget_arrears(logged);
+void CommittedLog::add_arrear(LoggedVolume& logged, const LoggedVolume::Record& record,
+                              const store::FollowedShard* shard) {
+  if (arrears_bytes_ + record.size_bytes > arrears_bytes_max_) return forget_arrears(logged);
+  if (record.entry.names_blobs()) {
+    Hold blob = shard != nullptr ? shard->keep(record.entry.blobs().front()) : Hold();
+    if (!blob) return forget_arrears(logged);
+    logged.arrears_blobs.emplace(record.stamp.index, std::move(blob));
   }
   if (logged.arrears.empty()) logged.arrears_after = logged.trimmed;
   logged.arrears.push_back(record);
@@ -108,6 +111,7 @@ void CommittedLog::forget_arrears(LoggedVolume& logged, std::uint64_t through) {
   for (auto& arrears = logged.arrears; !arrears.empty() && arrears.front().stamp.index <= through;
        arrears.pop_front()) {
     logged.arrears_after = arrears.front().stamp;
+    logged.arrears_blobs.erase(arrears.front().stamp.index);
     arrears_bytes_ -= arrears.front().size_bytes;
   }
 }

@@ -32,6 +32,8 @@ struct LoggedVolume {
   /// `trimmed`. A seeding would only add to the work of a disk that is already too slow.
   std::deque<Record> arrears;
   Stamp arrears_after;
+  /// The blobs of those, by record.
+  std::map<std::uint64_t, Hold> arrears_blobs;
 
   /// This node still has the records after this one.
   [[nodiscard]] Stamp forgotten() const { return arrears.empty() ? trimmed : arrears_after; }
@@ -76,8 +78,11 @@ class CommittedLog {
  private:
   void note(const volumes::Volume& volume);
   void add(const volumes::ServerRecordView& record, const store::Entry& entry);
-  void trim(LoggedVolume& logged, store::LogIndex through);
-  void add_arrear(LoggedVolume& logged, const LoggedVolume::Record& record);
+  /// Without `shard`, no blob is kept for the arrears.
+  void trim(LoggedVolume& logged, store::LogIndex through,
+            const store::FollowedShard* shard = nullptr);
+  void add_arrear(LoggedVolume& logged, const LoggedVolume::Record& record,
+                  const store::FollowedShard* shard);
   void forget_arrears(LoggedVolume& logged, std::uint64_t through = UINT64_MAX);
 
   std::size_t arrears_bytes_max_;

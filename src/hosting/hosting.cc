@@ -109,6 +109,11 @@ bool Hosting::may_inherit(ShardId shard, NodeId node) const {
   return !ownership || ownership->may_inherit(node);
 }
 
+std::optional<std::uint64_t> Hosting::copy_bytes(ShardId shard) {
+  auto& ownership = members_.at(shard)->ownership;
+  return ownership ? ownership->copy_bytes() : std::nullopt;
+}
+
 Instant Hosting::unopposed_since(ShardId shard) const {
   return members_.at(shard)->copies.shard().unopposed_since();
 }

@@ -63,6 +63,7 @@ class Hosting final : public volumes::Host, private store::Follower {
   void on_news(store::FollowedShard shard) override;
   [[nodiscard]] bool is_complete(ShardId shard, NodeId node) const override;
   [[nodiscard]] bool may_inherit(ShardId shard, NodeId node) const override;
+  [[nodiscard]] std::optional<std::uint64_t> copy_bytes(ShardId shard) override;
   void accept(std::unique_ptr<io::Link> link);
   void stop_work();
 

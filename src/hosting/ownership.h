@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "hosting/copy_sizes.h"
 #include "hosting/supervisor.h"
 
 namespace perdure::hosting {
@@ -14,9 +15,12 @@ class Ownership {
   Ownership(Facilities& facilities, ShardCopies& copies, Ballot ballot, volumes::VolumeLog& log,
             std::function<void()> on_change);
 
-  /// These two are as in store::Follower.
+  /// These three are as in store::Follower.
   [[nodiscard]] bool is_complete(NodeId node) const;
   [[nodiscard]] bool may_inherit(NodeId node) const;
+  [[nodiscard]] std::optional<std::uint64_t> copy_bytes() {
+    return sizes_.estimate(trimmer_.all_appended_bytes());
+  }
   void list(volumes::Listing& listing) const;
   /// By name, of the servers that have one.
   [[nodiscard]] std::map<std::string, Outlook> outlooks() const;
@@ -60,6 +64,7 @@ class Ownership {
   Ballot ballot_;
   volumes::VolumeLog& log_;
   Trimmer trimmer_{facilities_, copies_, log_};
+  CopySizes sizes_{facilities_, copies_.log()};
   HandOver hand_over_{facilities_, copies_.shard().id(), ballot_, log_,
                       [this] { return accepts_heir(); }};
   Supervisor::Shared shared_;

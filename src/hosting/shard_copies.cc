@@ -74,7 +74,10 @@ void ShardCopies::tend() {
   for (const auto& [volume, logged] : log_.volumes()) {
     Standby* standby = standby_of(volume);
     if (!logged.arrears.empty()) {
-      log_.forget_arrears(volume, standby == nullptr ? UINT64_MAX : synced(standby->state()));
+      // Their blobs may be what it cannot read, or take the room that it lacks.
+      const bool are_useless =
+          standby == nullptr || (standby->has_just_failed() && !logged.arrears_blobs.empty());
+      log_.forget_arrears(volume, are_useless ? UINT64_MAX : synced(standby->state()));
     }
     if (standby == nullptr) continue;
     standby->allow_spool(spool_bytes);

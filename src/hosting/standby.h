@@ -30,6 +30,7 @@ class Standby {
   /// It is known to be unable to serve.
   [[nodiscard]] bool is_unfit() const;
   /// It has failed, not for want of room, and has yet to get past that point.
+  [[nodiscard]] bool has_just_failed() const { return failure_.has_value(); }
   [[nodiscard]] bool is_failing() const { return failed_before_.has_value(); }
   [[nodiscard]] bool has_flushed(std::uint64_t index) const {
     return is_in(Copy::Phase::whole) && state_->flushed.index >= index;

@@ -26,7 +26,7 @@ std::uint64_t Trimmer::kept_bytes() const {
   return volumes::kept_bytes(facilities_.store.disk().size_bytes());
 }
 
-// One full disk must fail no write merely because another member has just restarted.
+// One full disk must fail no write merely because another member is restarting.
 volumes::Room Trimmer::room() const {
   const std::uint64_t to_come = copies_.shard().room_bytes_to_come();
   const std::uint64_t bytes = std::max(room_bytes(), to_come - std::min(to_come, kept_bytes()));
@@ -79,6 +79,7 @@ bool Trimmer::awaits_own_flush(VolumeId volume) const {
 
 void Trimmer::on_appended(std::size_t size_bytes) {
   appended_bytes_ += size_bytes;
+  all_appended_bytes_ += size_bytes;
   if (appended_bytes_ >= facilities_.limits.summary_bytes) summarize();
 }
 

@@ -25,6 +25,7 @@ class Trimmer {
   /// The back-pressure on that volume's server.
   [[nodiscard]] bool has_room_for(VolumeId volume) const;
   void on_appended(std::size_t size_bytes);
+  [[nodiscard]] std::uint64_t all_appended_bytes() const { return all_appended_bytes_; }
   [[nodiscard]] std::uint64_t flush_through(VolumeId volume) const {
     return copies_.log().summarized(volume);
   }
@@ -58,6 +59,7 @@ class Trimmer {
   store::LogIndex summary_;
   Instant summarized_at_;
   std::size_t appended_bytes_ = 0;
+  std::uint64_t all_appended_bytes_ = 0;
   store::LogIndex trimmed_to_;
 };
 

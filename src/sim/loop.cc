@@ -6,7 +6,8 @@ namespace perdure::sim {
 
 class Loop::Worker final : public io::Worker {
  public:
-  Worker(Loop& loop, int threads) : loop_(loop), idle_threads_(threads) {}
+  Worker(Loop& loop, const Duration& delay, int threads)
+      : loop_(loop), delay_(delay), idle_threads_(threads) {}
 
   void run(Task work, Task done) override {
     waiting_.push_back({std::move(work), std::move(done)});
@@ -28,7 +29,7 @@ class Loop::Worker final : public io::Worker {
     const std::uint64_t number = ++started_;
     Job& job = running_[number] = std::move(waiting_.front());
     waiting_.pop_front();
-    job.timer = loop_.after(draw_latency(), [this, &job, number] {
+    job.timer = loop_.after(delay_ + draw_latency(), [this, &job, number] {
       ++loop_.jobs_;
       job.work();
       job.timer =
@@ -44,6 +45,7 @@ class Loop::Worker final : public io::Worker {
   }
 
   Loop& loop_;
+  const Duration& delay_;
   int idle_threads_;
   std::uint64_t started_ = 0;
   std::deque<Job> waiting_;
@@ -69,8 +71,8 @@ Hold Loop::watch(int /*fd*/, Task /*task*/) {
   broken_invariant("simulated code watches no descriptor", __FILE__, __LINE__);
 }
 
-std::unique_ptr<io::Worker> Loop::make_worker(std::string_view /*name*/, int threads) {
-  return std::make_unique<Worker>(*this, threads);
+std::unique_ptr<io::Worker> Loop::make_worker(std::string_view name, int threads) {
+  return std::make_unique<Worker>(*this, worker_delays_[std::string(name)], threads);
 }
 
 void Loop::pause(Duration duration) {

@@ -30,6 +30,8 @@ class Loop final : public io::Loop {
 
   /// Runs nothing for `duration`, and then all that has come due, in order.
   void pause(Duration duration);
+  /// Each job of the workers with that name waits so much longer before it runs.
+  void delay_worker(const std::string& name, Duration delay) { worker_delays_[name] = delay; }
   void step_wall_time(Duration step) { wall_offset_ += step; }
 
   /// The instants at which it has run a task, and the jobs that its workers have begun.
@@ -46,6 +48,7 @@ class Loop final : public io::Loop {
   Chance& chance_;
   const Latency& job_latency_;
   std::function<Duration()> device_time_;
+  std::map<std::string, Duration> worker_delays_;
   Duration wall_offset_ = std::chrono::years(50);
   Instant paused_until_;
   std::uint64_t scheduled_ = 0;

@@ -11,7 +11,8 @@ constexpr std::uint64_t reserve_files = 8;
 /// A disk is low once its room is under this part of it.
 constexpr std::uint64_t low_divisor = 10;
 constexpr std::uint64_t tight_divisor = 2;
-constexpr std::uint64_t tight_bytes_max = 256 << 20;
+/// Floods of output take a quarter of a tight room, and must leave more than `scant_bytes_max`.
+constexpr std::uint64_t tight_bytes_max = 512 << 20;
 constexpr std::uint64_t headroom_divisor = 6;
 constexpr std::uint64_t headroom_bytes_max = 128 << 20;
 /// A little over volumes::kept_bytes.
@@ -21,6 +22,7 @@ constexpr std::uint64_t scant_bytes_max = 320 << 20;
 constexpr std::uint64_t ample_bytes = 2ULL << 30;
 constexpr Ticks ample_look_ticks = ticks(250ms);
 constexpr Ticks refusal_ticks = ticks(1s);
+constexpr Ticks return_ticks = ticks(2min);
 
 std::uint64_t less(std::uint64_t bytes, std::uint64_t taken) {
   return bytes - std::min(bytes, taken);
@@ -90,6 +92,17 @@ std::uint64_t DiskRoom::room_of(NodeId node) const {
   if (node == self_) return room_bytes();
   const auto found = peers_.find(node);
   return found == peers_.end() ? unlimited_room_bytes : found->second;
+}
+
+void DiskRoom::on_report(NodeId peer, std::uint64_t room) {
+  peers_[peer] = room;
+  silent_since_.erase(peer);
+}
+
+bool DiskRoom::may_return(NodeId peer) const {
+  const auto silent = silent_since_.find(peer);
+  if (silent != silent_since_.end()) return now_ - silent->second < return_ticks;
+  return peers_.contains(peer) || now_ < return_ticks;
 }
 
 std::optional<std::uint64_t> DiskRoom::take_news() {

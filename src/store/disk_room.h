@@ -69,7 +69,10 @@ class DiskRoom {
 
   /// A peer that has said nothing has any amount.
   [[nodiscard]] std::uint64_t room_of(NodeId node) const;
-  void on_report(NodeId peer, std::uint64_t room) { peers_[peer] = room; }
+  void on_report(NodeId peer, std::uint64_t room);
+  void on_silence(NodeId peer) { silent_since_.try_emplace(peer, now_); }
+  /// Of a peer that is out of touch: it has been away for no longer than a reboot may take.
+  [[nodiscard]] bool may_return(NodeId peer) const;
   /// The room, if it has changed by enough to tell the peers.
   [[nodiscard]] std::optional<std::uint64_t> take_news();
 
@@ -89,6 +92,7 @@ class DiskRoom {
   std::uint64_t unreturned_bytes_ = 0;
   std::uint64_t told_bytes_ = 0;
   std::map<NodeId, std::uint64_t> peers_;
+  std::map<NodeId, Ticks> silent_since_;
   Ticks now_ = 0;
   std::optional<Ticks> refused_at_;
   bool is_looking_ = false;

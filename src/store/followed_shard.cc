@@ -51,13 +51,18 @@ std::map<NodeId, Bytes> FollowedShard::notes() const {
 }
 
 std::uint64_t FollowedShard::room_bytes_to_come() const {
-  const auto room_of = [&](const Report& report) {
-    return report.fit ? replica_->room().room_of(report.node) : 0;
+  const auto room_of = [&](NodeId node) {
+    const Report* report = replica_->roster().find(node);
+    const bool counts = report != nullptr ? report->fit : replica_->room().may_return(node);
+    return counts ? replica_->room().room_of(node) : 0;
   };
+  const std::vector<DecidingSet> sets = deciding_sets(config());
   std::uint64_t most = 0;
-  for (const Report& one : replica_->roster().reports()) {
-    const auto has_as_much = [&](const Report& other) { return room_of(other) >= room_of(one); };
-    if (replica_->roster().most_members(has_as_much)) most = std::max(most, room_of(one));
+  for (const NodeId one : replica_->roster().voters()) {
+    const auto most_have_as_much = [&](const DecidingSet& set) {
+      return set.has_majority([&](NodeId other) { return room_of(other) >= room_of(one); });
+    };
+    if (std::ranges::all_of(sets, most_have_as_much)) most = std::max(most, room_of(one));
   }
   return most;
 }
@@ -67,5 +72,6 @@ bool FollowedShard::needs_spares() const { return replica_->spare_watch().needs_
 Instant FollowedShard::unopposed_since() const { return replica_->election().unopposed_since(); }
 Ballot FollowedShard::former_ballot() const { return replica_->election().former(); }
 Result<> FollowedShard::hand_over(NodeId heir) { return replica_->hand_over(heir); }
+Hold FollowedShard::keep(BlobId id) const { return replica_->blob_store().keep(id); }
 
 }  // namespace perdure::store

@@ -44,7 +44,8 @@ class FollowedShard {
   [[nodiscard]] bool is_failing(NodeId node) const;
   /// The latest note of each member, newcomer or spare that is in touch, this one included.
   [[nodiscard]] std::map<NodeId, Bytes> notes() const;
-  /// The room that most members have, if those that are still being refilled count too.
+  /// The room that most members have, if those that are still being refilled count too, and those
+  /// that may soon return.
   [[nodiscard]] std::uint64_t room_bytes_to_come() const;
 
   // The rest need this node to have been elected.
@@ -57,6 +58,8 @@ class FollowedShard {
   [[nodiscard]] Ballot former_ballot() const;
   /// As in admin.proto.
   [[nodiscard]] Result<> hand_over(NodeId heir);
+  /// Keeps a blob on this node past its record's trim. It is empty if the blob is not here.
+  [[nodiscard]] Hold keep(BlobId id) const;
 
  private:
   Replica* replica_;
@@ -75,6 +78,8 @@ class Follower {
   [[nodiscard]] virtual bool is_complete(ShardId shard, NodeId node) const = 0;
   /// Whether it has as much of that as this node.
   [[nodiscard]] virtual bool may_inherit(ShardId shard, NodeId node) const = 0;
+  /// So is this: as ShardStatus.copy_bytes, if that is known yet.
+  [[nodiscard]] virtual std::optional<std::uint64_t> copy_bytes(ShardId /*shard*/) { return 0; }
 };
 
 }  // namespace perdure::store

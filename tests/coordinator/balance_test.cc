@@ -525,6 +525,25 @@ TEST_F(Balancing, NeitherBalanceNorRepairFillsASmallDisk) {
   EXPECT_EQ(replicas_on(4), 10);
 }
 
+TEST_F(Balancing, NorDoTheyWithTheCopiesOfServers) {
+  make_site(4, 4, true);
+  for (Machine& machine : machines) machine.disk_gib = 400;
+  const std::span volume_shards = std::span(shards).subspan(shard_count);
+  for (store::ShardStatus& shard : volume_shards) shard.set_copy_bytes(40 * gib);
+  run(1);
+  racks = 5;
+  add_node();
+  machines[4].disk_gib = 150;
+  settle();
+
+  lose(NodeId{0});
+  run(200);
+
+  const auto has_it = [](const auto& shard) { return store::is_voter(shard.config(), NodeId{4}); };
+  EXPECT_EQ(std::ranges::count_if(volume_shards, has_it), 2);
+  EXPECT_EQ(builds_under_way(), 0);
+}
+
 TEST_F(Balancing, AMoveIsCalledOffIfItsNewcomerRunsOutOfRoom) {
   make_site(4, 4);
   for (Machine& machine : machines) machine.disk_gib = 100;

@@ -266,10 +266,14 @@ class Balancing : public ::testing::Test {
       reply.set_recovering(machine.is_recovering);
       reply.set_is_troubled(machine.is_troubled);
       if (machine.disk_gib == 0) continue;
-      const std::uint64_t held_gib = replicas_on(node);
+      const std::uint64_t log_gib = replicas_on(node);
+      std::uint64_t held_gib = log_gib;
+      for (const store::ShardStatus& shard : shards) {
+        if (store::is_voter(shard.config(), place.id)) held_gib += shard.copy_bytes() / gib;
+      }
       EXPECT_LT(held_gib, machine.disk_gib) << "the disk of node " << node << " is full";
       reply.mutable_disk()->set_size_bytes(machine.disk_gib * gib);
-      reply.mutable_disk()->set_held_bytes(held_gib * gib);
+      reply.mutable_disk()->set_held_bytes(log_gib * gib);
       reply.mutable_disk()->set_room_bytes((machine.disk_gib - held_gib) * gib);
       if (10 * held_gib > 9 * machine.disk_gib)
         reply.mutable_disk()->set_state(store::DiskStatus::LOW);

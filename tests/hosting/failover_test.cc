@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "io/folder_bytes.h"
 #include "store/timing.h"
 #include "tests/hosting/site.h"
 #include "volumes/layout.h"
@@ -249,6 +250,19 @@ TEST_F(ReplicatedVolumes, NoCopyPassesForWholeAfterARecordThatCannotBeRead) {
   EXPECT_THAT(copy.trouble(), HasSubstr("is damaged"));
 }
 
+TEST_F(ReplicatedVolumes, OneThatIsOnlySlowIsNotSeededThoughATrimPassesALargeRecord) {
+  ASSERT_TRUE(site.await_copies());
+  site.nodes[4].loop().delay_worker("apply", 4s);
+  site.set_writes(100);
+  for (int times = 0; times < 600; ++times) {
+    site.clients[0].write_bytes_max = times % 150 == 60 ? 200'000 : 100;
+    site.run_for(50ms);
+    ASSERT_FALSE(exists(site.folder_of(4, 0) / "copy-unsound"));
+  }
+  site.nodes[4].loop().delay_worker("apply", {});
+  EXPECT_TRUE(site.await_copies());
+}
+
 TEST_F(ReplicatedVolumes, OneThatIsOnlySlowIsNotSeededThoughATrimPassesIt) {
   site.nodes[4].set_job_latency({2s, 2s});
   site.set_writes(100, 1000);
@@ -317,6 +331,27 @@ TEST_F(ReplicatedVolumes, OneFullDiskFailsNoWriteWhileAnotherMemberIsRefilled) {
 
   const std::int64_t before = site.clients[0].shown.rbegin()->first;
   EXPECT_TRUE(site.await([&] { return site.clients[0].shown.rbegin()->first > before; }, 3s));
+}
+
+TEST_F(ReplicatedVolumes, OneFullDiskFailsNoWriteUntilAnotherMemberHasBeenAwayForLong) {
+  site.nodes[3].cut_power();
+  fill(site.nodes[4].disk());
+  const auto is_told_full = [&] { return site.server_on(1, 0)->is_told_full(); };
+
+  EXPECT_FALSE(site.await(is_told_full, 100s));
+  EXPECT_TRUE(site.await(is_told_full, 30s));
+}
+
+TEST_F(ReplicatedVolumes, TheirOwnerSaysWhatTheirCopiesTake) {
+  write_much();
+  site.set_writes(0);
+  const auto is_near = [&] {
+    std::uint64_t bytes = 0;
+    for (std::size_t volume = 0; volume < volume_count; ++volume)
+      bytes += io::bytes_in(site.folder_of(1, volume)).value();
+    return bytes > 0 && site.status().copy_bytes() == bytes;
+  };
+  EXPECT_TRUE(site.await(is_near, 15s));
 }
 
 // With a full disk it hears of the new owner's commits, and takes none of its entries.

@@ -57,6 +57,7 @@ class ModelServer {
   void freeze(Duration duration) { loop_.pause(duration); }
   /// No flush ends from now on.
   void stall_disk() { is_disk_stalled_ = true; }
+  [[nodiscard]] bool is_told_full() const { return sender_ && sender_->log().room().is_full; }
 
  private:
   struct Writes {

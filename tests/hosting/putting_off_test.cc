@@ -49,12 +49,21 @@ TEST_F(Standbys, SpoolsAloneOutlastAPowerCutAndTheLossOfTheOtherCopies) {
 
 TEST_F(Standbys, WhoseSpoolsHaveRottedInDifferentPlacesMakeThemWholeBetweenThem) {
   const auto spool_of = [&](int node) { return site.folder_of(node, 0) / "copy-spool"; };
+  // Both flush during a pause, and so begin their spools at the same record.
+  ASSERT_TRUE(site.await_copies());
+  site.set_writes(0);
+  site.run_for(4 * limits.summary_period);
+  site.set_writes(100);
+  site.run_for(100ms);
+  site.set_writes(0);
+  site.run_for(50ms);
+  const std::uint64_t last = site.describe(0).volume().replication().last().index();
+  for (int waits = 0; waits < 100 && std::min(copy_on(3).flushed(), copy_on(4).flushed()) < last; ++waits)
+    site.run_for(20ms);
+  site.set_writes(50);
   // The log must have been trimmed past the rot.
-  const auto are_all_long = [&] {
-    return await_long_spool(4) && copy_on(3).spooled() > 0 &&
-           copy_on(3).flushed() == copy_on(4).flushed();
-  };
-  ASSERT_TRUE(are_all_long() || are_all_long() || are_all_long());
+  ASSERT_TRUE(await_long_spool(4));
+  ASSERT_TRUE(copy_on(3).spooled() > 0 && copy_on(3).flushed() == copy_on(4).flushed());
   for (sim::Machine& node : site.nodes) node.cut_power();
   for (const std::size_t node : {1, 2}) site.lose_copies(node);
   for (const auto& [node, offset] : {std::pair(3, 10), std::pair(4, 700)}) {

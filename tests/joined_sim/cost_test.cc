@@ -36,9 +36,9 @@ struct Costs {
 // clang-format off
 //                           store      store copy                      local    node  server
 //                    calls  syncs      bytes sync  packets     bytes packets   wakes   wakes   jobs
-constexpr Costs idle {    0,    83,     42496,   9,     921,    58733,     24,   1584,    125,   243};
-constexpr Costs light{ 2152,  6871,  17782272,  56,   14601,  3863014,   2191,  35745,   6672,  7247};
-constexpr Costs heavy{20664, 16341, 159575040,  98,   79671, 34057481,  23988, 177264,  46353, 16518};
+constexpr Costs idle {    0,    63,     32768,   9,     920,    57192,     25,   1501,    125,   226};
+constexpr Costs light{ 2153,  6865,  17769984,  56,   14590,  3864217,   2189,  35740,   6665,  7242};
+constexpr Costs heavy{20664, 16348, 159315456,  98,   79732, 34062526,  24019, 177258,  46378, 16524};
 // clang-format on
 
 using Row = std::array<std::uint64_t, sizeof(Costs) / sizeof(std::uint64_t)>;

@@ -97,6 +97,27 @@ TEST_F(Quarantining, AFlappingNodeIsReplacedAndKeepsNoOtherFromGettingItsShardsB
   EXPECT_FALSE(within(60s, [&] { return replicas_on(9) > 0; }));
 }
 
+TEST_F(Quarantining, ADiskThatIsSlowOnlyForBlobsIsLeft) {
+  make_site(5, 5);
+  site->machine(4).loop().delay_worker("blob-write", 4s);
+  std::uint64_t blobs_made = 0;
+  repeat(500ms, [&] {
+    for (std::size_t number = 0; number < site->shape().shards; ++number) {
+      const ShardId shard{number};
+      if (const auto owner = site->owner_of(shard)) {
+        site->node(*owner).append_blob(
+            shard, {++blobs_made, 1000},
+            {.urgency = Urgency::background, .due = site->world.clock.now()});
+      }
+    }
+  });
+
+  EXPECT_TRUE(is_any_quarantined_within(120s));
+
+  EXPECT_THAT(site->quarantined(), ElementsAre(Pair(NodeId{4}, BEHIND)));
+  is_mended = true;
+}
+
 TEST_F(Quarantining, ItEndsTenMinutesAfterTheLastDropOut) {
   make_site(5, 5);
   quarantine_flapping(4);

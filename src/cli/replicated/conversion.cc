@@ -4,6 +4,7 @@
 #include "cli/output.h"
 #include "cli/replicated/moving.h"
 #include "cli/replicated/room.h"
+#include "io/folder_bytes.h"
 #include "kit/copies/copy.h"
 #include "kit/copies/seeding.h"
 #include "kit/core/identity.h"
@@ -89,7 +90,7 @@ class Conversion {
         const Path copy = draft.path() / "first";
         const volumes::Stamp stamp = TRY(make_first_copy(copy));
         // Otherwise the copies of an earlier try take up some of the room.
-        if (!status) TRY(check_room(TRY(bytes_in(copy))));
+        if (!status) TRY(check_room(TRY(io::bytes_in(copy))));
         if (bind_) TRY(bind_());
         TRY(seed(past, copy, stamp));
       }

@@ -1,7 +1,5 @@
 #include "cli/replicated/room.h"
 
-#include <sys/stat.h>
-
 #include "coordinator/node_admin.h"
 #include "volumes/layout.h"
 
@@ -27,21 +25,6 @@ std::map<NodeId, std::uint64_t> ask_for_room(const site::Context& context, Volum
   });
   while (!is_done) context.loop->run();
   return room;
-}
-
-Result<std::uint64_t> bytes_in(const Path& folder) {
-  std::uint64_t bytes = 0;
-  std::error_code error;
-  for (std::filesystem::recursive_directory_iterator entry(folder, error), end;
-       !error && entry != end; entry.increment(error)) {
-    struct stat status{};
-    if (::lstat(entry->path().c_str(), &status) != 0) {
-      return fail_errno("cannot look at {}", entry->path().string());
-    }
-    bytes += status.st_blocks * S_BLKSIZE;
-  }
-  if (error) return fail(error.value(), "cannot list {}: {}", folder.string(), error.message());
-  return bytes;
 }
 
 }  // namespace perdure::cli

@@ -8,7 +8,4 @@ namespace perdure::cli {
 [[nodiscard]] std::map<NodeId, std::uint64_t> ask_for_room(const site::Context& context,
                                                            VolumeId volume);
 
-/// What a copy of that folder takes on a disk.
-Result<std::uint64_t> bytes_in(const Path& folder);
-
 }  // namespace perdure::cli

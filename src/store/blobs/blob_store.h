@@ -65,6 +65,8 @@ class BlobStore {
   /// Of a retained blob. It is not sought until it has a source.
   void add_sources(BlobId id, std::span<const NodeId> sources);
   void release(BlobId id);
+  /// Retains a blob that is here. Otherwise the Hold is empty.
+  [[nodiscard]] Hold keep(BlobId id);
   /// That node was asked for a blob that is missed here, and had no sound copy.
   void note_denial(BlobId id, NodeId node);
   [[nodiscard]] bool has_denied(BlobId id, NodeId node) const;

@@ -49,6 +49,7 @@ class Replica {
   [[nodiscard]] const Election& election() const { return election_; }
   [[nodiscard]] const SpareWatch& spare_watch() const { return spare_watch_; }
   [[nodiscard]] const DiskRoom& room() const { return context_.room; }
+  [[nodiscard]] BlobStore& blob_store() const { return context_.blob_store; }
   /// It is a spare, and is not needed.
   [[nodiscard]] bool is_idle_spare() const;
   /// The participants, and the spares while it needs them.

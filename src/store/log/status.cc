@@ -78,6 +78,10 @@ ShardStatus status_of(const Replica& replica, const ReplicaContext& context) {
     if (report != nullptr && report->stands_last) status.add_standing_last(node.value());
     if (!replica.is_complete(node)) status.add_lacking_copies(node.value());
   }
+  if (log.is_followed() && context.follower != nullptr) {
+    const std::optional<std::uint64_t> bytes = context.follower->copy_bytes(log.shard());
+    bytes ? status.set_copy_bytes(*bytes) : status.set_is_unmeasured(true);
+  }
   status.set_needs_spares(replica.spare_watch().needs_spares());
   for (const NodeId node : spares(log.config())) {
     if (!replica.spare_watch().is_ready(node, *replica.leading())) {
