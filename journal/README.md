@@ -73,6 +73,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [One failure detector](failure-detector.md)
 - [Outliving two racks](spares.md)
 - [Leaving the owner's disk behind](leaving-the-owner-behind.md)
+- [Slow and full disks: what is left open](disks-left-open.md)
 - [Why latency did not settle after a rack's loss](settling.md)
 - [The path of a commit](commit-path.md)
 - [Cheaper rounds of the log](cheaper-rounds.md)
