@@ -40,6 +40,7 @@ class WaitMeter {
   /// Call it a few times a second.
   void look(const Sample& sample);
   void add_to(store::Delays& delays) const;
+  [[nodiscard]] Duration core_wait() const { return core_wait_; }
 
  private:
   void time_programs(Instant now);

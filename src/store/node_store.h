@@ -82,6 +82,7 @@ class NodeStore final : public Store {
   [[nodiscard]] DiskStatus disk() const override;
   [[nodiscard]] bool is_saturated() const override { return blobs_.scheduler().is_saturated(); }
   [[nodiscard]] Delays delays() const override;
+  void on_core_wait(Duration wait) override { blobs_.scheduler().on_core_wait(wait); }
   [[nodiscard]] BlobWaits blob_waits() const override;
   [[nodiscard]] bool is_crowded_by_bulk() const override {
     return blobs_.scheduler().is_crowded_by_bulk();

@@ -9,8 +9,10 @@ namespace {
 
 /// The rest after a batch of 200 ms, on a disk where the log's writes usually take `alone`.
 Duration rest_after_batch(Duration alone, Duration beside_batch, int quick_every = 1000,
-                          std::size_t bulk_bytes = 0, Duration tick_is_late_by = {}) {
+                          std::size_t bulk_bytes = 0, Duration tick_is_late_by = {},
+                          Duration core_wait = {}) {
   WritePace pace;
+  pace.on_core_wait(core_wait);
   Instant now;
   const auto write_log = [&](Duration time) {
     pace.on_log_writing(now);
@@ -41,6 +43,25 @@ TEST(WritePace, BlamesBlobsOnlyForDelaysThatALateLoopDoesNotExplain) {
   EXPECT_EQ(rest_after_batch(15ms, 70ms), 600ms);
   EXPECT_EQ(rest_after_batch(15ms, 70ms, 1000, 0, 30ms), 0ms);
   EXPECT_EQ(rest_after_batch(15ms, 190ms, 1000, 0, 30ms), 600ms);
+}
+
+TEST(WritePace, NorForThoseOfAFullHostWhoseLoopIsOnTime) {
+  EXPECT_EQ(rest_after_batch(15ms, 70ms, 1000, 0, 0ms, 500ms), 0ms);
+}
+
+TEST(WritePace, WritesGoTogetherOnAFullHostOrWhileADiskLagsAndTheLogIsNotHeldUp) {
+  WritePace pace;
+  EXPECT_FALSE(pace.writes_together(false));
+  EXPECT_TRUE(pace.writes_together(true));
+
+  const Instant now;
+  pace.on_batch_begun(now);
+  pace.on_log_writing(now);
+  std::ignore = pace.on_batch_written(now + 200ms, 1 << 20);
+  EXPECT_FALSE(pace.writes_together(true));
+
+  pace.on_core_wait(200ms);
+  EXPECT_TRUE(pace.writes_together(false));
 }
 
 TEST(WritePace, RestsOnAQuickDiskOnlyForAsLongAsItHeldUpTheLog) {

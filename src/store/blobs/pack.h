@@ -37,8 +37,10 @@ class Pack {
   [[nodiscard]] std::vector<Result<std::string>> read(std::span<const BlobPart> parts,
                                                       Urgency urgency);
 
-  /// Writes and syncs all of them, or fails. They differ, and replace any earlier copies.
-  [[nodiscard]] Result<> write(std::span<const Blob> blobs, Urgency urgency);
+  /// Writes and syncs all of them, or fails. They differ, and replace any earlier copies. With
+  /// `is_together`, the disk gets as many writes at once as it may, whatever WriteDepth has found.
+  [[nodiscard]] Result<> write(std::span<const Blob> blobs, Urgency urgency,
+                               bool is_together = false);
   void remove(std::span<const BlobId> ids);
   /// Reads the blob from the device, and mends its entry in the index if that has rotted.
   [[nodiscard]] Result<> check(BlobId id, Urgency urgency);
@@ -70,8 +72,8 @@ class Pack {
   /// Of the index's entries in the guarded space and of `found`: those that a start would keep.
   [[nodiscard]] std::map<BlobId, Placement> reconcile(std::vector<Placement> found);
   void carry_out(std::span<io::File::Read> reads, Urgency urgency);
-  Result<> write_data(std::span<const Blob> blobs, std::span<const Extent> extents,
-                      Urgency urgency);
+  Result<> write_data(std::span<const Blob> blobs, std::span<const Extent> extents, Urgency urgency,
+                      std::size_t depth_min);
   /// Returns those that the file system would not take.
   std::vector<Extent> give_back(std::span<const Extent> extents);
   Result<> write_index(std::span<const Placement> placements);

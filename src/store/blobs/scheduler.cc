@@ -66,6 +66,7 @@ Scheduler::Batch Scheduler::take_batch() {
   const bool takes_all = !rest_ && (is_background_due_ || writes_.has(Need::fetched) ||
                                     writes_.bytes() >= std::min(gather_bytes, pace_.batch_bytes()));
   const std::size_t bulk_bytes = writes_.bytes(Need::bulk);
+  const bool is_together = pace_.writes_together(lag() > Duration{});
   std::vector<Blob> blobs = writes_.take(pace_.batch_bytes(), takes_all);
   if (blobs.empty()) return {};
   writing_bulk_bytes_ = bulk_bytes - writes_.bytes(Need::bulk);
@@ -73,7 +74,7 @@ Scheduler::Batch Scheduler::take_batch() {
   is_writing_ = true;
   write_began_ = now_;
   pace_.on_batch_begun(loop_.now());
-  return {std::move(blobs), is_urgent ? Urgency::urgent : Urgency::background};
+  return {std::move(blobs), is_urgent ? Urgency::urgent : Urgency::background, is_together};
 }
 
 void Scheduler::on_batch_written(std::size_t bytes) {

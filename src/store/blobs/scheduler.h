@@ -44,6 +44,8 @@ class Scheduler {
   struct Batch {
     std::vector<Blob> blobs;
     Urgency urgency = Urgency::background;
+    /// As WritePace::writes_together.
+    bool is_together = false;
   };
   void add_write(Blob blob, Need need) { writes_.add(std::move(blob), need, loop_.now()); }
   [[nodiscard]] bool has_room(Need need) const;
@@ -58,6 +60,7 @@ class Scheduler {
   [[nodiscard]] Ticks write_ticks() const { return is_writing_ ? now_ - write_began_ : 0; }
   void on_log_writing(Instant now) { pace_.on_log_writing(now); }
   void on_log_written(Instant now) { pace_.on_log_written(now); }
+  void on_core_wait(Duration wait) { pace_.on_core_wait(wait); }
 
   /// Whether the disk has been busy with blobs, or resting from them, nearly all the time lately.
   [[nodiscard]] bool is_saturated() const { return busy_share_ > 0.8; }

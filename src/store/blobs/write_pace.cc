@@ -14,6 +14,9 @@ constexpr Duration delay_allowed = 25ms;
 constexpr int cpu_waits_per_write = 2;
 constexpr Duration cpu_wait_max = 100ms;
 constexpr int cpu_wait_fades_in = ticks(2s);
+/// From this wait for a core on, a host is short of them. One wake-up waits for this part of it.
+constexpr Duration crowded_core_wait = 100ms;
+constexpr int core_wait_divisor = 4;
 /// Other blobs wait for a batch, however urgent they are. This is over twice the least.
 constexpr Duration batch_time_allowed = 200ms;
 /// A disk that stalled once is no reason to leave it idle afterwards.
@@ -42,7 +45,12 @@ void WritePace::on_log_written(Instant now) {
 
 void WritePace::on_tick(Instant now) {
   const Duration late = now - std::exchange(ticked_at_, now).value_or(now) - tick_length;
-  cpu_wait_ = std::max(std::min(late, cpu_wait_max), cpu_wait_ - cpu_wait_ / cpu_wait_fades_in);
+  const Duration wait = std::min(std::max(late, core_wait_ / core_wait_divisor), cpu_wait_max);
+  cpu_wait_ = std::max(wait, cpu_wait_ - cpu_wait_ / cpu_wait_fades_in);
+}
+
+bool WritePace::writes_together(bool lags) const {
+  return core_wait_ >= crowded_core_wait || (lags && batch_bytes_ > batch_bytes_min);
 }
 
 void WritePace::on_batch_begun(Instant now) {

@@ -21,6 +21,9 @@ class WritePace {
 
   /// Is due `tick_length` after the last. How late it comes shows what waits for a CPU add.
   void on_tick(Instant now);
+  /// How long ordinary threads wait for a core in each second that they run. The kernel's, which
+  /// carry the writes, are such threads, and the loop may be far ahead of them.
+  void on_core_wait(Duration wait) { core_wait_ = wait; }
 
   void on_batch_begun(Instant now);
   /// Returns how long to rest. `bulk_bytes` still wait.
@@ -29,6 +32,9 @@ class WritePace {
 
   /// A batch ends with the blob that passes this.
   [[nodiscard]] std::size_t batch_bytes() const { return batch_bytes_; }
+  /// Whether a batch's writes should go to the disk together. On a host that is short of cores each
+  /// would otherwise wait for one in turn. A disk that `lags` gets them so unless the log suffers.
+  [[nodiscard]] bool writes_together(bool lags) const;
 
  private:
   static constexpr std::size_t batch_bytes_max = 8 << 20;
@@ -42,6 +48,7 @@ class WritePace {
   std::optional<Instant> ticked_at_;
   /// The latest that a tick has been, which fades.
   Duration cpu_wait_{};
+  Duration core_wait_{};
 
   Instant batch_began_;
   /// Empty while a batch is being written.
