@@ -114,6 +114,8 @@ class Channel {
   void answer_stale_calls();
   [[nodiscard]] bool is_stale(const Rpc& rpc) const;
   [[nodiscard]] bool is_retired() const;
+  /// By a call, or by the notice of a renewal that is still at its gate.
+  [[nodiscard]] bool is_needed() const;
   [[nodiscard]] bool may_dial() const;
   void dial();
   [[nodiscard]] std::unique_ptr<io::Link> open_link(const io::Address& address);

@@ -24,21 +24,70 @@ TEST_F(Client, SessionsShareOneConnectionAndOneTurnIsOneMessage) {
   EXPECT_EQ(node.tap.sent[0].calls_size(), 2);
 }
 
-TEST_F(Client, OnlyTheNoticeOfARenewalLeavesWhileItsLogStalls) {
-  calls::Request request;
-  request.set_handle(9);
-  request.set_sequence(1);
-  *request.mutable_operation() = calls::make_operation(PERDURE_OP_LEASE_RENEW, {7});
+/// A renewal that waits for a commit of its process's log, which never comes.
+struct GatedRenewal : Client {
+  GatedRenewal() {
+    calls::Request request;
+    request.set_handle(9);
+    request.set_sequence(1);
+    *request.mutable_operation() = calls::make_operation(PERDURE_OP_LEASE_RENEW, {7});
+    renewal.request = calls::encode(request);
+    renewal.index_request();
+    route.emplace(gate.make_route(ledger.name));
+  }
+  void renew() { gate.admit(renewal, *route, calls::Mark{1}); }
+  std::ptrdiff_t notices_in_a_second() {
+    node.tap.sent.clear();
+    world.run_for(1s);
+    return std::ranges::count(node.tap.sent, 1, &calls::ToServer::notices_size);
+  }
+
   calls::Rpc renewal;
-  renewal.request = calls::encode(request);
-  renewal.index_request();
   NotingSender sender;
   std::optional<calls::Route> route;
-  calls::Gate gate(world.loop(), *node.client, life.caller, sender, true);
-  route.emplace(gate.make_route(ledger.name));
+  calls::Gate gate{world.loop(), *node.client, life.caller, sender, true};
+};
+
+TEST_F(GatedRenewal, ItsNoticeDialsAServerThatHasRestarted) {
+  ledger.restart();
+  world.run_for(1s);
+
+  renew();
+
+  EXPECT_GE(notices_in_a_second(), 9);
+}
+
+TEST_F(GatedRenewal, ItsNoticesGoOnAfterARestart) {
+  renew();
+  world.run_for(1s);
+
+  ledger.restart();
+  world.run_for(1s);
+
+  EXPECT_GE(notices_in_a_second(), 9);
+}
+
+TEST_F(GatedRenewal, ItsNoticesLeaveALinkThatHasGoneQuiet) {
+  node.tap.lose_requests = true;
+  renew();
+
+  world.run_for(20s);
+
+  EXPECT_GT(node.tap.dials, 1);
+}
+
+TEST_F(GatedRenewal, ItsNoticesKeepALinkThatWorks) {
+  renew();
+
+  world.run_for(1min);
+
+  EXPECT_EQ(node.tap.dials, 1);
+}
+
+TEST_F(GatedRenewal, OnlyItsNoticeLeaves) {
   node.tap.sent.clear();
 
-  gate.admit(renewal, *route, calls::Mark{1});
+  renew();
   world.run_for(1s);
 
   EXPECT_GE(node.tap.sent.size(), 10);
