@@ -36,11 +36,6 @@ constexpr std::size_t batched_per_commit_max = 2000;
 /// How long a caller that was told of a message has to fetch it, before all the others are told.
 constexpr Duration head_start = 250ms;
 
-/// A removal whose reply has waited so long may have been given up.
-constexpr Duration doubtful_delay = 2s;
-/// Its node has so long to undo it, before other processes are served.
-constexpr Duration undoing_time = 1s;
-
 /// What PERDURE_OP_AWAIT_MESSAGE waits on. The queue's own waiters, which take, come first.
 std::uint64_t arrivals_in(MessageStore::Queue queue) { return queue | std::uint64_t{1} << 62; }
 /// What PERDURE_OP_JOB_WAIT waits on.
@@ -76,8 +71,6 @@ class Queues final : public kit::Service {
     TRY(keys_.open(context.running_time(), context.wall_time()));
     may_have_terms_ = std::ranges::any_of(messages_->taken_by({}), &Taken::has_term);
     statistics_.load(context.wall_time());
-    if (!messages_->taken_by({}).empty() || !messages_->dequeued_by({}, every_call).empty())
-      held_until_ = context.wall_time() + undoing_time;
     return {};
   }
 
@@ -150,24 +143,6 @@ class Queues final : public kit::Service {
     return code == PERDURE_OP_DEQUEUE || code == PERDURE_OP_TAKE || code == PERDURE_OP_TAKE_FOR;
   }
 
-  bool must_follow_commit(const Call& call) override {
-    const auto found = removers_.find(call.object.id);
-    return rivals_waiters(call.operation) && found != removers_.end() &&
-           found->second != call.holder.process;
-  }
-
-  bool must_wait(const Call& call) override {
-    return held_until_ && rivals_waiters(call.operation);
-  }
-
-  void confirm(Context& context) override {
-    const Duration now = context.wall_time();
-    const Duration gap = now - std::exchange(batch_began_, now);
-    if (!removers_.empty() && gap >= doubtful_delay) held_until_ = now + undoing_time;
-    if (held_until_ && now >= *held_until_) held_until_.reset();
-    removers_.clear();
-  }
-
   kit::WhenFull when_full(const Call& call) const override {
     const bool adds = call.code() == PERDURE_OP_ENQUEUE_ONCE ||
                       call.code() == PERDURE_OP_ENQUEUE_BATCH_ONCE ||
@@ -234,7 +209,7 @@ class Queues final : public kit::Service {
 
   bool has_chores() const override {
     return may_have_terms_ || !damaged_.empty() || !announced_.empty() || !claimed_.empty() ||
-           keys_.may_have_any() || held_until_ || !removers_.empty();
+           keys_.may_have_any();
   }
 
   // The flag stays set for one more turn, in case this batch is undone.
@@ -420,7 +395,6 @@ class Queues final : public kit::Service {
       for (const Dequeued& one : claimed_by(call)) claimed_[one.process].insert(one.call);
       return fail(EAGAIN);
     }
-    removers_[queue] = call.holder.process;
     Outcome outcome = success({oldest->id}, {*oldest->body});
     if (!call.parting.has_claims()) {
       finish(call.context, queue, oldest->id, PERDURE_JOB_DEQUEUED);
@@ -512,7 +486,6 @@ class Queues final : public kit::Service {
     }
     const auto oldest = pop_sound(call.context, call.object.id);
     if (!oldest) return fail(EAGAIN);
-    removers_[call.object.id] = call.holder.process;
     const Number deliveries = oldest->deliveries + 1;
     messages_->add_taken({call.holder, call.object.id, oldest->id, deliveries, call.sequence,
                           has_term, std::string(call.process_name), oldest->added,
@@ -657,10 +630,6 @@ class Queues final : public kit::Service {
   std::map<MessageStore::Queue, Duration> announced_;
   /// The dequeues that were claimed in a call which found its queue empty, and so changed nothing.
   std::map<ProcessId, std::set<std::uint64_t>> claimed_;
-  /// Who has removed a message from each queue in the latest batch.
-  std::map<MessageStore::Queue, ProcessId> removers_;
-  Duration batch_began_{};
-  std::optional<Duration> held_until_;
   bool has_had_awaiters_ = false;
   std::size_t batched_ = 0;
   bool may_have_terms_ = false;
