@@ -155,8 +155,6 @@ Instant Timeouts::put_off_until(const Call& call, Instant due, Survey& survey) c
   calls::Channel& channel = call.route->channel;
   const bool is_replicated = channel.entry().is_replicated();
 
-  // A removal that was sent waits for the answer to its cancel.
-  if (seeks_message(call) && call.cancelled) return now + 1s;
   // A take is followed by its cancel, and a dequeue is several calls. They share their graces.
   Instant first_due = due;
   Instant latest = Instant::max();
