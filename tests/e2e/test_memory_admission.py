@@ -79,10 +79,10 @@ def test_a_replacement_takes_over_the_memory_although_another_waits_for_it(empty
     eventually(lambda: "replaced" in site.run("logs", "elder").stdout)
 
 
-def pause_one_with_a_log(site, source=GROWER) -> str:
+def pause_one_with_a_log(site, *options, source=GROWER) -> str:
     """Two crash on a node that then has room for one. The other is paused, and left alone."""
     for name in "ab":
-        start(site, name, 48, source=source)
+        start(site, name, 48, *options, source=source)
         eventually(lambda name=name: "small" in site.run("logs", name).stdout)
         site.run("kill", "--signal", "USR1", name)
         eventually(lambda name=name: "large" in site.run("logs", name).stdout)
@@ -111,7 +111,9 @@ def test_one_that_waits_for_memory_to_replay_its_log_can_be_paused(lone):
 
 def test_retention_applies_to_one_that_is_paused_with_a_log_and_holds_through_its_replays(lone):
     talker = 'for number in range(400): print(number, "x" * 999, flush=True)' + GROWER
-    waiter = pause_one_with_a_log(lone, talker)
+    # Its last words fit only if it too has learnt what was dropped.
+    talker += 'print("y" * 800_000)'
+    waiter = pause_one_with_a_log(lone, "--disk", "1MiB", source=talker)
 
     lone.run("retain", waiter, "--keep-output", "8KiB")
 
@@ -126,7 +128,7 @@ def test_retention_applies_to_one_that_is_paused_with_a_log_and_holds_through_it
     lone.wait_for_state(waiter, "running")
     lone.run("kill", "--signal", "USR1", waiter)
     lone.wait_for_state(waiter, "exited")
-    assert lone.run("logs", waiter).stdout == kept + "48\n"
+    assert lone.run("logs", waiter).stdout == kept + "48\n" + "y" * 800_000 + "\n"
 
 
 # It collects none of its replies until it has them all.
