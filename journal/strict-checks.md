@@ -12,6 +12,8 @@ They ran four times, five to eight at once, at a load average of 44 to 110. Two 
   That is right of the product. The script's site now stays in the time after a start, in which a node bears more, and its verdict is the same.
 - `signalled-waiter-never-gets-its-lock` first ran its workers on Linux, which promises no order and once starved one. It now runs them only under Perdure, with the same verdict, and still fails on 0.4.0.
 
+Three more rounds, of 152 scripts by then, all passed.
+
 A known issue whose set-up failed had counted as the expected failure. So had an uncaught exception, since Python also exits with 1 then. A script must now exit with 1 and print its verdict.
 
 ## What a failure keeps
@@ -36,6 +38,8 @@ With 1 ms, all 252 tests of the 17 chosen files passed. But one wait of a SQLite
 `ENOSPC` from a replicated server was excused if any node was full and any two racks were away during the call, or if its primary's disk was full. The same test excused any timeout.
 Now a recorded member must be full at the moment when the shard may lack a quorum. The primary's disk excuses no error, since the shard then moves.
 While the server answers others, a timeout is excused only for a write, or for a call behind one on its handle.
+
+It still excuses `ENOSPC` with one member full and another away, though [writes now wait two minutes for that one](bugs/one-full-disk-failed-writes.md). That rule rests on the absent member's last known room, and no run has yet shown that a new owner knows it.
 
 ## Planted defects
 
