@@ -12,7 +12,7 @@ They ran four times, five to eight at once, at a load average of 44 to 110. Two 
   That is right of the product. The script's site now stays in the time after a start, in which a node bears more, and its verdict is the same.
 - `signalled-waiter-never-gets-its-lock` first ran its workers on Linux, which promises no order and once starved one. It now runs them only under Perdure, with the same verdict, and still fails on 0.4.0.
 
-Three more rounds, of 152 scripts by then, all passed.
+Three more rounds, of 152 scripts by then, all passed. In a later one the shedding also spoiled the set-up of `large-calls-over-a-slow-link-never-end`. It has the same setting now, and so does the one other script that gives up after such a move.
 
 A known issue whose set-up failed had counted as the expected failure. So had an uncaught exception, since Python also exits with 1 then. A script must now exit with 1 and print its verdict.
 

@@ -25,7 +25,8 @@ from promises_world import (
 )
 
 COUNT, RATE = int(os.environ.get("COUNT", 12)), os.environ.get("RATE", "9mbit")
-found(4, [f"queue-{n}" for n in range(COUNT * 2)])
+# Without that setting, the slow link may make the node shed its shards.
+found(4, [f"queue-{n}" for n in range(COUNT * 2)], "balance_after_s = 3600")
 PROGRAM = """
 import sys, time, perdure
 go = perdure.Queue.open("queue-0", "go"); print("ready")

@@ -19,7 +19,8 @@ from promises_world import (
     verdict,
 )
 
-found(4, ["queue-0"])
+# Without that setting, the slow link may make the node shed its shards.
+found(4, ["queue-0"], "balance_after_s = 3600")
 server = primary("queue-0")
 PROGRAM = """
 import sys, time, perdure
