@@ -286,5 +286,5 @@ These make it stricter:
 - Only `host_takes_lock` stops a server with `--free-locks`.
 - In `test_commits_under_locks.py` the rival waits 10 s for the lock, and does not try just once.
 
-**A rule that was out of date.** The judge of a calm drain still asked that a process leaves at a fresh checkpoint, which 0.4.0 no longer promises. It reported a heir that had followed the log from a checkpoint made 0.1 s before the command, and had lost nothing.
+**A rule that was out of date.** The judge of a calm drain still asked that a process leaves at a fresh checkpoint, which 0.4.0 promised. Since `38400ce7` a move follows the log, and the promise is that it loses no work. It reported a heir that had followed the log from a checkpoint made 0.1 s before the command, and had lost nothing.
 It now asks what is promised: the last step that was traced on the drained node is carried on.
