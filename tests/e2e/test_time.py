@@ -60,6 +60,26 @@ def test_a_sleep_ends_although_no_life_lasts_as_long_as_it(lone):
     assert 4 <= clocks["running"] < DAY_S
 
 
+def test_a_paused_clock_keeps_the_time_of_a_wait_with_no_timer(lone):
+    lone.run("run", "--detach", "--name", "idle", "--clock", "paused",
+             "--", "/usr/bin/python3", "-uc", """
+import signal, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+began = time.time()
+print("ready"); signal.sigwait([signal.SIGUSR1])
+print(time.time() - began)
+""")
+    lone.wait_for_lines("idle", 1)
+    # Its last checkpoint comes within 5 s, and would show the time until then.
+    time.sleep(20)
+    lone.kill()
+    up_later(lone, DAY_S)
+    lone.run("kill", "--signal", "USR1", "idle")
+    lone.run("wait", "idle")
+
+    assert 10 <= float(lone.run("logs", "idle").stdout.split()[-1]) < DAY_S
+
+
 def test_the_time_of_work_that_a_crash_undoes_does_not_count(lone):
     lone.run("run", "--detach", "--name", "steps", "--parallel=2", "--checkpoint-every", 3600,
              "--mount", "/m=storage-0", "--", "/usr/bin/python3", "-uc", """

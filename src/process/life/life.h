@@ -260,10 +260,11 @@ class Life {
   /// What is due a few times a second while the program runs.
   void check_on_program();
   /// A timer must not start over after a crash, and nor must the time since a restart. The log is
-  /// all that shows until when a lock on a host's file was held.
+  /// all that shows until when a lock on a host's file was held. A paused time of day would lag by
+  /// any time that the log lacks.
   [[nodiscard]] bool logs_sleep() const {
     return outside_.clocks().alarm() || holds_host_locks_ || outside_.calls().has_long_wait() ||
-           history_.failures_in_a_row() > 0;
+           history_.failures_in_a_row() > 0 || history_.spec().clock() == outside::Spec::PAUSED;
   }
   /// Replies come while the program does not run, and faster than it is weighed.
   [[nodiscard]] bool have_replies_piled_up() const;
