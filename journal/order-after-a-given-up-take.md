@@ -39,6 +39,16 @@ One claim is too wide. A call with no timeout keeps the order only if nothing el
 
 The script only freezes the server, so the second design should pass it. That would hide the fault from the script at the price of every consumer's progress.
 
+## Two designs, built
+
+| Design | The script | Why it was taken out |
+|---|---|---|
+| The second, with a deadline (353ea657). Each commit serves one process of a queue. After a start, or a commit that took 2 s, all removals wait for 1 s so that undoings can arrive | Passed twice | A taker whose node is cut off is still overtaken (`QueueOrder.HoldsThoughATakerIsCutOff` gets 2, then 1). And 640 takes by 64 consumers needed 641 syncs in place of 20, and 3,848 ms of simulated time in place of 125 |
+| The third (83b7fb59). A cancelled removal waits for its server's answer | Not run, since it waits for a timeout that would never come | It breaks **time** for `take` and `dequeue`. In both cases of `test_it_ends_and_the_message_that_it_had_got_goes_back_uncounted`, a `take(0.1)` had not returned after 120 s |
+
+The hold needs a commit for each consumer because the server cannot know in advance which commit will stall, and an outcome cannot change once it is committed. Holding only behind timed removals would spare other queues, but a worker's usual call is `take(timeout)`.
+It was built for a pinned server. A replicated one, which runs batches ahead of their commits, would also have to wait for its shard.
+
 ## The model
 
 Run `spin -DCUTS=1 -DDESIGN=2 -DPROPERTY=3 -a FILE && gcc -DSAFETY pan.c -o pan && ./pan -E`, with each design and property from 1 to 4.

@@ -18,4 +18,4 @@ No rule can prevent that while `dequeue` ends without its server. The server can
 
 **Failed attempts.** None was built. A pause of all removals after a stall was rejected, since it would make more of them give up.
 
-A later attempt [modelled four designs](../order-after-a-given-up-take.md), and each breaks another promise.
+A later attempt [modelled four designs and built two](../order-after-a-given-up-take.md), and each breaks another promise.

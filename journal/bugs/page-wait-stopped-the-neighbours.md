@@ -9,7 +9,7 @@ The coordinator took that for load and moved the shard. That move, or a drain, t
 
 **Fix.** The node takes back the turn of a process that waits for a page and has not begun its checkpoint. A move asks it for an early checkpoint before it stops anybody, and is given up if the process stays stuck for a second.
 
-**Test.** `tests/e2e/test_page_waits.py`.
+**Test.** `tests/e2e/test_page_waits.py`, and the scripts `page-wait-stops-its-neighbours` and `drain-stops-neighbours-of-a-page-wait`.
 
 **Cost.** That shard cannot be drained until the server is back, as before.
 

@@ -9,7 +9,7 @@ Release 0.4.0 did the same, unless the server crashed at the end of the stall. S
 
 **Fix.** The node gives notice at once, as `models/lease_notices.pml` always had it. The renewal itself still waits for the commit.
 
-**Test.** `Client.OnlyTheNoticeOfARenewalLeavesWhileItsLogStalls`, and the script `a-stalled-log-costs-a-timely-holder-its-lease`.
+**Test.** `GatedRenewal.OnlyItsNoticeLeaves`, and the script `a-stalled-log-costs-a-timely-holder-its-lease`.
 
 **Cost.** A notice now takes a message of its own. If the node crashes before the commit, the lease lasts for a term from the last notice, though the resumed process may not make that renewal again.
 A life that is cut off stops giving notice when its node resigns the shard, and the server ignores it once it has heard from the next life.
