@@ -58,7 +58,8 @@ TEST_F(Standbys, WhoseSpoolsHaveRottedInDifferentPlacesMakeThemWholeBetweenThem)
   site.set_writes(0);
   site.run_for(50ms);
   const std::uint64_t last = site.describe(0).volume().replication().last().index();
-  for (int waits = 0; waits < 100 && std::min(copy_on(3).flushed(), copy_on(4).flushed()) < last; ++waits)
+  for (int waits = 0; waits < 100 && std::min(copy_on(3).flushed(), copy_on(4).flushed()) < last;
+       ++waits)
     site.run_for(20ms);
   site.set_writes(50);
   // The log must have been trimmed past the rot.

@@ -207,7 +207,8 @@ def drive(desk: Desk, jobs_per_s: float) -> bool:
         fed = pool.starmap_async(feed, [(number, token, gap_s, stop) for number in range(GATEWAYS)])
         time.sleep(15)
         desk.apply("new")
-        is_under_way = desk.await_fleet(lambda fleet: fleet["up_to_date"] >= desk.workers // 5)
+        is_under_way = desk.await_fleet(
+            lambda fleet: int(fleet["up_to_date"]) >= desk.workers // 5)
         desk.say("cut a rack")
         time.sleep(10)
         is_rolled_out = is_under_way and desk.await_fleet(is_converged)
@@ -216,7 +217,7 @@ def drive(desk: Desk, jobs_per_s: float) -> bool:
         stop.touch()
         clients = list(itertools.chain(*fed.get()))
 
-    jobs = [job for its_jobs, _ in clients for job in its_jobs]
+    jobs: list[Job] = [job for its_jobs, _ in clients for job in its_jobs]
     for second, group in itertools.groupby(sorted(jobs, key=lambda job: job.began),
                                            lambda job: int(job.began - desk.began) // 10 * 10):
         waits, delays = zip(*((job.accepted_after, job.delay) for job in group), strict=True)
@@ -239,4 +240,5 @@ if __name__ == "__main__":
     if sys.argv[1] == "site":
         print_site(sys.argv[2], sys.argv[3], sys.argv[4:])
     else:
-        sys.exit(not drive(Desk(Path(sys.argv[2]).absolute(), int(sys.argv[3])), float(sys.argv[4])))
+        desk = Desk(Path(sys.argv[2]).absolute(), int(sys.argv[3]))
+        sys.exit(not drive(desk, float(sys.argv[4])))
