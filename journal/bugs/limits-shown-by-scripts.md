@@ -17,7 +17,6 @@ Each had been found by reading, or left over by a fix. Each script is in `tests/
 | `old-database-is-converted-in-memory` | 666 MiB for a database of 400 MiB, and 33 MiB at the next start | The log's frames are gathered until the commit |
 | `full-btrfs-disk-stops-a-start` | The node exited, with an empty log | Probably, the snapshot keeps the blocks of the reserve |
 | `run-that-never-arrived-is-refused` | "May have run" | [The log keeps one mark](late-commands.md), and not the IDs |
-| `up-advises-a-conversion-that-fails` | Found by an outside tester of operators' commands | Nothing is lost, and the message's other advice works |
 
 These got no script:
 

@@ -6,6 +6,8 @@
 
 **Cause.** A node sends a copy's bytes as they are, and only the backup's own check finds the damage. The nodes never hear of it, so they record no loss.
 
-**Left open.** The backup would have to ask the nodes to check that block, which is a new request. Nothing more is lost meanwhile, and the last backup stays whole.
+**Fix.** When its check first finds damage, the backup has the nodes inspect their copies, with the request `COMPARE`. They mend the block or record its loss, and a later try succeeds.
 
-**Test.** `unread-rot-fails-every-backup` is expected to fail.
+**Test.** The script `unread-rot-fails-every-backup`.
+
+**Cost.** One inspection of every replicated server. If that takes longer than the backup's 30 s of tries, the backup fails, and a repeat succeeds.

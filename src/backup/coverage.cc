@@ -189,12 +189,33 @@ Result<> check_keeps_files(const Manifest& last, const Manifest& next) {
   return {};
 }
 
+Result<> check_keeps_blobs(const Manifest& last, const Manifest& next) {
+  const std::unordered_set<BlobId> known = lost_blobs_of(last);
+  for (const LostBlob& blob : next.lost_blobs()) {
+    if (last.logs().empty() || known.contains(BlobId::parse(blob.id()).value())) continue;
+    return fail(EEXIST,
+                "the backup in that folder may have a sound state of {}, which has lost part of "
+                "its data. So it is left as it is; name another folder",
+                blob.owner());
+  }
+  return {};
+}
+
+std::unordered_set<BlobId> lost_blobs_of(const Manifest& manifest) {
+  std::unordered_set<BlobId> ids;
+  for (const LostBlob& blob : manifest.lost_blobs())
+    ids.insert(BlobId::parse(blob.id()).value_or(BlobId{}));
+  return ids;
+}
+
 std::map<std::string, std::string> losses_in(const Manifest& manifest) {
   std::map<std::string, std::string> losses;
   for (const names::Entry& binding : manifest.bindings()) {
     const std::string summary = losses_of(manifest, binding.volume()).summary();
     if (!summary.empty()) losses[binding.name()] = summary;
   }
+  for (const LostBlob& blob : manifest.lost_blobs())
+    losses.try_emplace(blob.owner(), "part of a checkpoint, a journal or its output");
   return losses;
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <unordered_set>
 
 #include "backup/archive.h"
 #include "site/context.h"
@@ -21,8 +22,11 @@ Result<> check_is_same_site(const Manifest& last, SiteId next);
 Result<> check_keeps_history(const Manifest& last, const Manifest& next);
 Result<> check_keeps_servers(const Manifest& last, const Manifest& next);
 Result<> check_keeps_files(const Manifest& last, const Manifest& next);
+Result<> check_keeps_blobs(const Manifest& last, const Manifest& next);
 
-/// For an operator: what the seeds lack, by the name of each server that has lost anything.
+[[nodiscard]] std::unordered_set<BlobId> lost_blobs_of(const Manifest& manifest);
+
+/// For an operator: what it lacks, by the name of each server or process that has lost anything.
 [[nodiscard]] std::map<std::string, std::string> losses_in(const Manifest& manifest);
 
 }  // namespace perdure::backup

@@ -1,7 +1,9 @@
 #include "backup/owners.h"
 
+#include <map>
 #include <set>
 
+#include "process/history/record.pb.h"
 #include "store/backup/backup_service.h"
 #include "store/backup/store_writer.h"
 #include "store/log/config.h"
@@ -30,6 +32,20 @@ BackupRequest request_of(BackupRequest::Kind kind) {
 Result<BackupReply> unless_refused(const Connection& node, Result<BackupReply> reply) {
   if (reply && !reply->error().empty()) return node.blame(reply->error());
   return reply;
+}
+
+/// A base has the name of its process, and a batch only the ID.
+std::string owner_of(BlobId blob, const store::LogSlice& slice) {
+  std::string owner;
+  std::map<std::string, std::string> names;
+  for (const store::wire::Entry& entry : slice.entries()) {
+    process::Record record;
+    if (!record.ParseFromString(entry.payload())) continue;
+    if (record.has_base()) names[record.process()] = record.base().spec().name();
+    if (entry.blob_ids().contains(blob.bytes())) owner = record.process();
+  }
+  return names.contains(owner) ? "the process " + names[owner]
+                               : fmt::format("a process or fleet of shard {}", slice.shard());
 }
 
 /// Sorts them, and fails unless they are one for each shard.
@@ -156,7 +172,34 @@ Result<> Owners::copy_blobs(Connection& node, const store::LogSlice& slice) {
     for (const std::string& bytes : reply.blobs()) {
       TRY(archive_.add(wanted.extract(wanted.begin()).value(), bytes));
     }
+    if (reply.lacks_next_blob()) TRY(seek_blob(wanted.extract(wanted.begin()).value(), slice));
   }
+  return {};
+}
+
+Result<> Owners::seek_blob(BlobId id, const store::LogSlice& slice) {
+  const store::ShardConfig& config =
+      manifest_.logs(static_cast<int>(slice.shard())).span().config();
+  BackupRequest request = request_of(BackupRequest::READ_BLOBS);
+  request.add_blobs(id.bytes());
+  Result<> have_all_answered;
+  for (const std::uint64_t member : config.members()) {
+    const site::Part* part = context_.site.find(fmt::format("node-{}", member));
+    if (part == nullptr) return fail(EAGAIN, "site.toml lacks node-{}", member);
+    Connection replica(context_, *part, store::backup_service_name);
+    const Result<BackupReply> reply = unless_refused(replica, replica.ask<BackupReply>(request));
+    if (reply && !reply->blobs().empty()) return archive_.add(id, reply->blobs(0));
+    if (!reply)
+      have_all_answered = fail(EAGAIN, "the owner of shard {} lacks a blob, and {}", slice.shard(),
+                               reply.error().message);
+  }
+  TRY(have_all_answered);
+  // A server's later records could not be applied.
+  if (config.shard() >= config.shard_count())
+    return fail(EAGAIN, "no replica of shard {} has a sound copy of a blob", slice.shard());
+  LostBlob& lost = *manifest_.add_lost_blobs();
+  lost.set_id(id.bytes());
+  lost.set_owner(owner_of(id, slice));
   return {};
 }
 

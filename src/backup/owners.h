@@ -33,6 +33,8 @@ class Owners {
   /// Gives how many bytes of entries and blobs came with one reply.
   Result<std::size_t> copy_slices(Connection& node);
   Result<> copy_blobs(Connection& node, const store::LogSlice& slice);
+  /// One that its owner lacks: from another replica, or else it is noted as lost.
+  Result<> seek_blob(BlobId id, const store::LogSlice& slice);
 
   const site::Context& context_;
   Archive& archive_;

@@ -2,6 +2,7 @@
 
 #include <unordered_set>
 
+#include "backup/coverage.h"
 #include "backup/folders.h"
 #include "backup/seeds.h"
 #include "kit/copies/inspection.h"
@@ -100,7 +101,7 @@ Result<> rebuild_copies(const Archive& archive, const Manifest& manifest, const 
 }
 
 Result<> verify(const Archive& archive, const Manifest& manifest, const Path& scratch) {
-  std::unordered_set<BlobId> checked;
+  std::unordered_set<BlobId> checked = lost_blobs_of(manifest);
   const auto check_blobs = [&](const store::LogSlice& slice) -> Result<> {
     for (const BlobId id : store::blobs_of(slice)) {
       if (checked.insert(id).second) TRY(archive.read(id));

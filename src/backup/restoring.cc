@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "backup/coverage.h"
 #include "backup/folders.h"
 #include "backup/rebuilding.h"
 #include "base/presence.h"
@@ -67,8 +68,10 @@ class Restoration {
   Result<> fill_node(NodeId node, const Path& folder) const {
     net::Loop loop;
     const auto disk = TRY(io::open_disk(folder / "store"));
-    const auto store = TRY(store::StoreWriter::create(
-        loop, *disk, node, site_.id, [this](BlobId id) { return archive_.read(id); }));
+    const auto read = [this, lost = lost_blobs_of(manifest_)](BlobId id) {
+      return lost.contains(id) ? fail(ENODATA) : archive_.read(id);
+    };
+    const auto store = TRY(store::StoreWriter::create(loop, *disk, node, site_.id, read));
     if (!is_whole_site_)
       TRY(store::Identity(loop, *disk, TRY(disk->list()), true).draw_birth(node));
     for (const SavedLog& log : manifest_.logs()) {

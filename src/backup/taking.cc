@@ -19,14 +19,32 @@ constexpr Duration pause_between_tries = 1s;
 
 using OnProgress = std::function<void(std::string_view)>;
 
+Result<volumes::Reply> list_volumes(const site::Context& context, const site::Part& node) {
+  volumes::Request request;
+  request.set_kind(volumes::Request::LIST);
+  return Connection(context, node, volumes::service_name).ask<volumes::Reply>(request);
+}
+
+/// The nodes then mend what has rotted in their copies, or record it as lost.
+void have_copies_checked(const site::Context& context, const std::vector<site::Part>& nodes) {
+  volumes::Request request;
+  request.set_kind(volumes::Request::COMPARE);
+  request.set_number(1);
+  for (const site::Part& node : nodes) {
+    const volumes::Reply reply = list_volumes(context, node).value_or(volumes::Reply());
+    for (const volumes::VolumeStatus& status : reply.listing().volumes()) {
+      if (!status.is_owner()) continue;
+      request.set_volume(status.volume().id());
+      std::ignore = Connection(context, node, volumes::service_name).ask<volumes::Reply>(request);
+    }
+  }
+}
+
 Result<> add_seeds(const site::Context& context, Archive& archive, Manifest& manifest,
                    Owners& owners, const std::vector<site::Part>& nodes, int turn,
                    const OnProgress& on_progress) {
-  volumes::Request request;
-  request.set_kind(volumes::Request::LIST);
   for (const site::Part& node : nodes) {
-    const auto reply =
-        TRY(Connection(context, node, volumes::service_name).ask<volumes::Reply>(request));
+    const volumes::Reply reply = TRY(list_volumes(context, node));
     for (const volumes::VolumeStatus& status : reply.listing().volumes()) {
       const std::uint64_t era = manifest.logs().at(static_cast<int>(status.shard())).span().era();
       if (!status.is_owner() || !can_cover(status.volume(), era)) continue;
@@ -39,16 +57,24 @@ Result<> add_seeds(const site::Context& context, Archive& archive, Manifest& man
   return {};
 }
 
-Result<Taken> copy_site(const site::Context& context, Archive& archive, int turn,
+/// What one try leaves for the next.
+struct Tries {
+  int turn = 0;
+  /// The nodes that own volume shards.
+  std::vector<site::Part> with_volumes;
+  bool has_asked_for_checks = false;
+};
+
+Result<Taken> copy_site(const site::Context& context, Archive& archive, Tries& tries,
                         const OnProgress& on_progress) {
   Manifest manifest;
   manifest.set_site_file(TRY(read_file(context.site.file)));
   manifest.set_secret(random_bytes(net::Key::secret_bytes));
   Owners owners(context, archive, manifest);
-  const std::vector<site::Part> with_volumes = TRY(owners.follow());
+  tries.with_volumes = TRY(owners.follow());
   const Manifest& last = archive.last();
   TRY(check_is_same_site(last, SiteId{manifest.site_id()}));
-  TRY(add_seeds(context, archive, manifest, owners, with_volumes, turn, on_progress));
+  TRY(add_seeds(context, archive, manifest, owners, tries.with_volumes, tries.turn, on_progress));
   const Duration pause = TRY(owners.cut());
   TRY(check_keeps_history(last, manifest));
   TRY(add_bindings(context, manifest));
@@ -56,20 +82,23 @@ Result<Taken> copy_site(const site::Context& context, Archive& archive, int turn
   TRY(add_omissions(context.site, archive, manifest));
   TRY(check_keeps_servers(last, manifest));
   TRY(check_keeps_files(last, manifest));
+  TRY(check_keeps_blobs(last, manifest));
   TRY(check_has_receipt(archive, manifest));
   TRY(leave_receipt(context, archive, manifest));
   return Taken{std::move(manifest), pause};
 }
 
-Result<Taken> try_backup(const site::Context& context, Archive& archive, int turn,
+Result<Taken> try_backup(const site::Context& context, Archive& archive, Tries& tries,
                          const OnProgress& on_progress) {
   archive.start_over();
-  Taken taken = TRY(copy_site(context, archive, turn, on_progress));
+  Taken taken = TRY(copy_site(context, archive, tries, on_progress));
   on_progress("checking the backup");
   if (Result<> sound = verify(archive, taken.manifest, archive.scratch()); !sound) {
     // Only now does it show if the copy that a seed came from has rotted.
-    if (sound.error().code == EBADMSG) sound.error().code = EAGAIN;
-    return std::unexpected(sound.error());
+    if (sound.error().code != EBADMSG) return std::unexpected(sound.error());
+    if (!std::exchange(tries.has_asked_for_checks, true))
+      have_copies_checked(context, tries.with_volumes);
+    return fail(EAGAIN, "{}", sound.error().message);
   }
   TRY(archive.commit(taken.manifest));
   return taken;
@@ -78,11 +107,11 @@ Result<Taken> try_backup(const site::Context& context, Archive& archive, int tur
 Result<Taken> keep_trying(const site::Context& context, Archive& archive,
                           const OnProgress& on_progress) {
   Instant deadline = Instant::max();
-  for (int turn = 0;; ++turn) {
-    Result<Taken> taken = try_backup(context, archive, turn, on_progress);
+  for (Tries tries;; ++tries.turn) {
+    Result<Taken> taken = try_backup(context, archive, tries, on_progress);
     if (taken || taken.error().code != EAGAIN) return taken;
     deadline = std::min(deadline, context.loop->now() + patience);
-    if (turn + 1 >= tries_min && context.loop->now() >= deadline) {
+    if (tries.turn + 1 >= tries_min && context.loop->now() >= deadline) {
       return fail(ETIMEDOUT, "no backup was taken: {}. See `perdure status`, and repeat this",
                   taken.error().message);
     }

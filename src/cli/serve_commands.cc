@@ -188,8 +188,8 @@ Result<> serve(const Options& options, Kind kind) {
   if (servers.at(part.name).is_converting) return site::unfinished(part, site::Intent::REPLICATE);
   // The name service would advise a rebind, which gives up all that the copies have.
   return fail(ESTALE,
-              "{0} is replicated, so the nodes have its data, and {1} holds an old copy. Go on "
-              "with `perdure server replicate {0}`, or move that folder away",
+              "{0} is replicated, so the nodes have its data, and {1} holds an old copy. Move "
+              "that folder away, and run `perdure up` again",
               part.name, part.dir().string());
 }
 

@@ -515,7 +515,16 @@ Result<int> show_status(const site::Location& location, bool json, bool all) {
   site::Site site = TRY(site::find_site(location));
   TRY(site::check_no_twin_runs(site, site::Purpose::command));
   site::Context context = TRY(site::Context::open_to_look(std::move(site)));
-  const health::Examiner::Findings found = health::examine(context);
+  health::Examiner::Findings found = health::examine(context);
+  // Such a part may still give its metrics.
+  if (const Result<> same = site::check_no_other_release_runs(context.site.parts); !same) {
+    found.problems.insert(found.problems.begin(),
+                          {.kind = "other-release",
+                           .is_urgent = true,
+                           .headline = "Parts run another release",
+                           .causes = {{"", same.error().message}},
+                           .advice = "Until then, this release's other commands refuse the site."});
+  }
   if (!json && !all && context.site.parts.size() > parts_listed_max) {
     print_summary(found);
     return 0;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <utility>
 
+#include "base/lifetime.h"
 #include "base/result.h"
 #include "remote/remote.pb.h"
 
@@ -30,6 +31,14 @@ class Responder {
 
   /// The request has made a process, which may outlast a refusal.
   void note_start() { has_started_ = true; }
+
+  /// Its reply leaves once `gate` runs the task that it is given.
+  void hold_reply(std::function<void(Task)> gate) {
+    caller_.send = [gate = std::move(gate), send = std::move(caller_.send)](remote::Reply reply) {
+      if (reply.error() != 0) return send(std::move(reply));
+      gate([send, reply = std::move(reply)] { send(reply); });
+    };
+  }
 
   void reply(remote::Reply reply) { std::exchange(caller_, {}).send(std::move(reply)); }
 

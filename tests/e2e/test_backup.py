@@ -197,6 +197,52 @@ def test_a_damaged_backup_is_refused_and_the_next_mends_it(backed_up, make_site,
     assert "is whole" in restored.run("backup", "--verify", backup).stdout
 
 
+def test_a_blob_that_is_lost_is_named_and_the_rest_is_restored(lone, make_site, backup, tmp_path):
+    lone.run("run", "--name", "old", "--", "sh", "-c",
+             "head -c 1M /dev/urandom >> /perdure/journal/j")
+    lone.run("backup", tmp_path / "whole")
+    lone.run("down")
+    subprocess.run(["shred", "--exact", "-n1", lone.dir / "node-0/store/blobs-1.data"], check=True)
+    lone.run("up")
+    lone.run("run", "--name", "new", "--", "sh", "-c", "echo kept >> /perdure/journal/j")
+
+    assert "damaged" not in lone.json("backup", tmp_path / "whole")
+    for _ in range(2):
+        assert list(lone.json("backup", backup)["damaged"]) == ["the process old"]
+    restored = make_site()
+    restored.run("restore", backup)
+    restored.run("up", *[f"--except={name}" for name in lone.json("backup", backup)["not_covered"]])
+
+    assert restored.run("journal", "new", "j").stdout == "kept\n"
+    assert "old" in restored.refusal("journal", "old", "j")
+    restored.run("rm", "--purge", "old")
+
+
+def test_a_lost_blob_does_not_cost_a_backup_that_has_an_earlier_state(lone, backup):
+    lone.run("backup", backup)
+    lone.run("run", "--name", "old", "--", "sh", "-c",
+             "head -c 1M /dev/urandom >> /perdure/journal/j")
+    lone.run("down")
+    subprocess.run(["shred", "--exact", "-n1", lone.dir / "node-0/store/blobs-1.data"], check=True)
+    lone.run("up")
+
+    assert "name another folder" in lone.refusal("backup", backup)
+
+
+def test_a_blob_that_its_owner_has_lost_comes_from_another_replica(site, make_site, backup):
+    site.run("run", "--name", "old", "--", "sh", "-c", "seq 200000 >> /perdure/journal/j")
+    owner = site.processes()["old"]["node"]
+    site.run("down")
+    subprocess.run(["shred", "--exact", "-n1", site.dir / owner / "store/blobs-1.data"], check=True)
+    site.run("up")
+
+    assert "damaged" not in site.json("backup", backup)
+
+    restored = make_site()
+    restored.run("restore", backup)
+    assert restored.up().run("journal", "old", "j").stdout.split()[-1] == "200000"
+
+
 def test_a_backup_that_is_killed_leaves_the_last_one_whole(backed_up, backup):
     before = set(pieces_of(backup))
     backed_up.run("ledger", "transfer", "customer", "carrier", 1)

@@ -42,6 +42,15 @@ def test_what_would_reach_the_program_changed_is_refused_with_its_line(lone):
         assert f"perdure: f.toml:{complaint}" in lone.refusal("apply", "f.toml"), text
 
 
+def test_a_key_of_very_many_parts_is_refused_in_either_file(lone):
+    key = "a." * 300_000 + "a = 1\n"
+    (lone.work / "f.toml").write_text(HEAD + key)
+    (lone.work / "site.toml").write_text(key)
+
+    assert "f.toml:3: a key may have at most 16" in lone.refusal("apply", "f.toml")
+    assert "site.toml:1: a key may have at most 16" in lone.refusal("ps", "--site", "site.toml")
+
+
 def test_plain_numbers_and_variables_arrive_as_they_were_typed(lone):
     apply(lone, '\ufeffenv = {"é" = -7, COUNT = 2.5, http_proxy = " a = b "}\r\nname = "w"\r\n'
                 'restart = "no"\r\ncommand = ["env"]\r\ncount = 0x1\r\n')

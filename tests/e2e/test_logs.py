@@ -40,6 +40,14 @@ def test_tail_gives_exactly_the_last_lines_of_an_output_of_any_length(lone):
     assert lone.run("logs", "--tail", 1, "*").stdout == "long: 400000\nunended: c\n"
 
 
+def test_tail_has_the_start_of_a_line_that_the_other_stream_has_interrupted(lone):
+    finish(lone, "job", "printf start >&2; seq 20000; echo ' end' >&2; echo last")
+
+    shown = lone.run("logs", "--tail", 2, "job")
+
+    assert (shown.stderr, shown.stdout) == ("start end\n", "last\n")
+
+
 def test_following_gives_each_line_once_across_a_crash_and_takes_up_newcomers(lone):
     lone.run("run", "--detach", "--name", "w-0", "--", "python3", "-uc",
              WAIT + "print('old\\nlast'); signal.sigwait([signal.SIGUSR1]); print('new')")

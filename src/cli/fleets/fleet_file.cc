@@ -14,6 +14,7 @@
 #include "cli/option_checks.h"
 #include "cli/processes/run_options.h"
 #include "fleet/names.h"
+#include "site/config/key_depth.h"
 
 namespace perdure::cli {
 namespace {
@@ -269,6 +270,8 @@ Result<std::vector<FileEntry>> read_fleet_file(const Path& file) {
     return fail(EMSGSIZE, "{} is over {} MiB", file.string(), file_bytes_max >> 20);
   if (text.contains('\0'))
     return fail(EINVAL, "{} is UTF-16 or not text; save it as UTF-8", file.string());
+  if (const auto line = site::line_of_deep_key(text))
+    return wrong(file, *line, std::string(site::deep_key_complaint));
   const toml::parse_result parsed = toml::parse(text);
   if (!parsed)
     return wrong(file, parsed.error().source().begin.line,

@@ -1,5 +1,7 @@
 #include "cli/watching/output_reader.h"
 
+#include <algorithm>
+
 #include "cli/processes/fleet.h"
 #include "process/history/output_frames.h"
 
@@ -13,6 +15,8 @@ constexpr std::size_t line_bytes_max = 1 << 20;
 /// The search for the tail begins so far from the end, and goes so many times as far at each miss.
 constexpr std::uint64_t first_reach = 16 << 10;
 constexpr std::uint64_t reach_factor = 8;
+/// It goes no further back than this for the start of a line that the other stream has interrupted.
+constexpr std::uint64_t start_reach_max = 1 << 20;
 
 bool has_stopped(const ProcessInfo& process) {
   // A new program that is parked while it is watched may yet give way to the old one.
@@ -79,6 +83,7 @@ void OutputReader::on_sought(const Reply& reply) {
   partial_frame_.clear();
   partial_lines_ = {};
   lines_.clear();
+  has_lost_line_ = {};
   on_tail(reply);
 }
 
@@ -87,15 +92,21 @@ void OutputReader::on_tail(const Reply& reply) {
   has_gap_ = false;
   const bool is_at_end = offset_ >= *first_end_ || reply.bytes().empty();
   if (is_at_end && (!options_.follows || has_stopped(reply.process()))) end_lines();
-  // The first line of the search may lack its start, so one more than the tail must be found.
-  for (; lines_.size() > *options_.tail; lines_.pop_front()) has_surplus_ = true;
+  // The search's first line of each stream may lack its start, so it must not be in the tail.
+  for (; lines_.size() > *options_.tail; lines_.pop_front())
+    has_lost_line_[lines_.front().is_error ? 1 : 0] = true;
+  const bool has_surplus = has_lost_line_[0] || has_lost_line_[1];
+  const auto may_lack_start = [&](const Line& line) {
+    return !has_lost_line_[line.is_error ? 1 : 0];
+  };
   if (!is_at_end) return read(offset_, false, &OutputReader::on_tail);
-  if (!has_surplus_ && !has_all_) {
+  const bool is_in_doubt = reach_ < start_reach_max && std::ranges::any_of(lines_, may_lack_start);
+  if ((!has_surplus || is_in_doubt) && !has_all_) {
     reach_ *= reach_factor;
     return seek();
   }
   is_seeking_ = false;
-  has_gap_ = !has_surplus_ && reply.extent().start() > 0;
+  has_gap_ = !has_surplus && reply.extent().start() > 0;
   options_.follows ? on_news_() : finish({});
 }
 

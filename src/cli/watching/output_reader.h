@@ -76,7 +76,8 @@ class OutputReader {
   bool is_seeking_ = false;
   std::uint64_t reach_ = 0;
   bool has_all_ = false;
-  bool has_surplus_ = false;
+  /// For each stream: the search has dropped its first line.
+  std::array<bool, 2> has_lost_line_{};
 
   bool is_asking_ = false;
   bool has_gap_ = false;

@@ -144,6 +144,11 @@ Result<int> ps(const Options& options) {
                "perdure: no replica of shard {} answers, so any processes there are stuck, and "
                "cannot be named; `perdure status` shows which nodes are down\n",
                fmt::join(unknown, ", "));
+  } else if (census.shards_missing > 0 && !options.stuck && census.unlisted) {
+    fmt::print(stderr,
+               "perdure: the processes of {} of {} shards are not listed, since no node that was "
+               "asked owns them ({})\n",
+               census.shards_missing, fleet.shard_count(), census.trouble);
   } else if (census.shards_missing > 0 && !options.stuck) {
     fmt::print(stderr,
                "perdure: {} of {} shards have no owner just now, so their processes are not listed "

@@ -8,6 +8,7 @@ namespace perdure::node {
 namespace {
 
 constexpr Duration write_after = 200ms;
+constexpr Duration stalled_after = 500ms;
 constexpr std::size_t text_bytes_max = 1024;
 constexpr std::size_t backlog_max = 50'000;
 
@@ -26,8 +27,8 @@ EventLog::~EventLog() {
 
 void EventLog::note(std::string_view kind, std::string_view subject, std::string_view text,
                     std::string_view key) {
-  if (backlog_ == backlog_max) return;
-  ++backlog_;
+  if (noted_ - written_ == backlog_max) return;
+  ++noted_;
   remote::Event& event = unwritten_.emplace_back();
   event.set_time_ns(loop_.wall_time().count());
   event.set_node(self_.value());
@@ -45,10 +46,32 @@ void EventLog::flush() {
   worker_->compute(
       [this, events = std::exchange(unwritten_, {})] { return writer_.append(events); },
       [this, count](const Result<>& written) {
-        backlog_ -= count;
+        written_ += count;
+        is_stalled_ = false;
         if (!written && !has_warned_) spdlog::warn("events are lost: {}", written.error().message);
         has_warned_ = !written;
+        release_waiters(written_);
       });
+}
+
+void EventLog::after_writes(Task done) {
+  if (written_ == noted_ || is_stalled_) return done();
+  flush();
+  waiters_.emplace_back(noted_, std::move(done));
+  if (patience_) return;
+  patience_ = loop_.after(stalled_after, [this] {
+    is_stalled_ = true;
+    release_waiters(noted_);
+  });
+}
+
+void EventLog::release_waiters(std::uint64_t count) {
+  while (!waiters_.empty() && waiters_.front().first <= count) {
+    Task done = std::move(waiters_.front().second);
+    waiters_.pop_front();
+    done();
+  }
+  if (waiters_.empty()) patience_ = {};
 }
 
 void EventLog::serve(const remote::EventQuery& query, Responder responder) {

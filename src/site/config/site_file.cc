@@ -16,6 +16,7 @@
 #include "base/text.h"
 #include "coordinator/placement.h"
 #include "names/protocol.h"
+#include "site/config/key_depth.h"
 #include "site/config/local_path.h"
 #include "site/config/sibling.h"
 
@@ -64,6 +65,8 @@ class Reader {
     if (text.contains('\0')) {
       return fail(EINVAL, "{} is UTF-16 or not text; save it as UTF-8", site_.file.string());
     }
+    if (const auto line = line_of_deep_key(text))
+      return fail(EINVAL, "{}:{}: {}", site_.file.string(), *line, deep_key_complaint);
     const toml::parse_result parsed = toml::parse(text);
     if (!parsed) return wrong(parsed.error().source(), parsed.error().description());
     const toml::table& top = parsed.table();

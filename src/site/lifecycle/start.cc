@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/back_off.h"
+#include "base/presence.h"
 #include "coordinator/node_admin.h"
 #include "names/subscriber.h"
 #include "net/key_file.h"
@@ -46,6 +47,7 @@ class Starter {
     /// Once it has started.
     std::optional<std::string> address;
     bool is_new_etcd = part.kind == Kind::etcd && !has_log(part);
+    bool had_no_folder = is_server(part.kind) && !is_present(part.dir()).value_or(true);
     /// It is a replicated server, whose own part has nothing more to do.
     bool is_left_to_nodes = false;
     /// Its marks say so, and the nodes do not.
@@ -172,21 +174,28 @@ class Vigil {
       return waits_for_etcd ? first_new_etcd() : awaited;
     };
     TRY(await(first_awaited));
-    warn_of_unadmitted();
-    return {};
+    return warn_of_unadmitted();
   }
 
  private:
-  /// Their verdicts may need machines that are started later.
-  void warn_of_unadmitted() const {
+  /// Their verdicts may need machines that are started later. One that has come with no folder to a
+  /// site that has run is likely to be refused.
+  Result<> warn_of_unadmitted() const {
     for (const Starter::Member& member : starter_.members()) {
       if (!is_server(member.part.kind) || !member.launched) continue;
       if (names_ && names_->find(member.part.name) != nullptr) continue;
+      if (member.had_no_folder && options_.await == Await::ready && context_.site.id != SiteId{}) {
+        return fail(EAGAIN,
+                    "{} has started with no data, and is refused if it had any. No name service "
+                    "runs to tell; start the rest of the site, and see `perdure status`",
+                    member.part.name);
+      }
       spdlog::warn(
           "{} is not admitted yet, and may still be refused; see `perdure status` once "
           "the rest of the site is up",
           member.part.name);
     }
+    return {};
   }
 
   [[nodiscard]] Duration waited() const { return context_.loop->now() - began_; }

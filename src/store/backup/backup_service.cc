@@ -152,7 +152,8 @@ class Session {
     parts_.blobs.load(ids, lifetime_.guard([this](const std::vector<Blob>& blobs) {
       BackupReply reply;
       for (const Blob& blob : blobs) {
-        if (!blob.bytes) return send(fail(ENODATA, "it has no sound copy of a blob"));
+        reply.set_lacks_next_blob(!blob.bytes);
+        if (!blob.bytes) break;
         reply.add_blobs(*blob.bytes);
       }
       send(std::move(reply));

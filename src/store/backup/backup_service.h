@@ -11,7 +11,7 @@ class BlobStore;
 class Identity;
 class ReplicaTable;
 
-inline constexpr std::string_view backup_service_name = "store.backup/1";
+inline constexpr std::string_view backup_service_name = "store.backup/2";
 /// No backup holds up a node's commits for longer, whatever becomes of its command.
 inline constexpr Duration backup_hold_max = 750ms;
 

@@ -70,7 +70,9 @@ Result<> StoreWriter::add_blobs(const LogSlice& slice) {
   std::size_t bytes = 0;
   for (const BlobId id : blobs_of(slice)) {
     if (!written_.insert(id).second) continue;
-    group.push_back({id, std::make_shared<const std::string>(TRY(read_blob_(id)))});
+    Result<std::string> read = read_blob_(id);
+    if (!read && read.error().code == ENODATA) continue;
+    group.push_back({id, std::make_shared<const std::string>(TRY(std::move(read)))});
     bytes += group.back().bytes->size();
     if (bytes < group_bytes) continue;
     TRY(pack_->write(std::exchange(group, {}), Urgency::urgent));

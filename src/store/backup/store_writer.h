@@ -20,6 +20,7 @@ namespace perdure::store {
 /// it has written is durable.
 class StoreWriter {
  public:
+  /// ENODATA for one that was lost, which is then left out.
   using ReadBlob = std::function<Result<std::string>(BlobId)>;
 
   static Result<std::unique_ptr<StoreWriter>> create(io::Loop& loop, io::Disk& disk, NodeId node,
