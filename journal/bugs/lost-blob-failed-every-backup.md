@@ -10,7 +10,7 @@
 The restored site then has the same damage as the first. A backup with a new loss does not replace an earlier one, which may have a sound older state of that process.
 A lost blob of a volume shard still fails the backup, since the server's later records could not be applied.
 
-**Test.** The three tests with `blob` in their names in `test_backup.py`, and the script `lost-blob-fails-every-backup`.
+**Test.** The three tests with `blob` in their names in `test_backup.py`, and the script `lost-blob-fails-every-backup`. The test of another replica passed before too, and guards against taking such a blob for lost.
 
 **Cost.** `store.backup/2`, and a new field in the manifest.
 

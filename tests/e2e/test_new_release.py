@@ -102,8 +102,8 @@ def test_a_running_site_of_an_older_release_is_refused_by_name_and_can_be_stoppe
         said = lone.refusal(*command)
         assert f"node-0 runs Perdure {old['perdure']}" in said and "`perdure down`" in said
     assert lone.parts()["node-0"]["state"] == "other-release"
-    status = lone.run("status").stdout
-    assert "`perdure down`" in status and "is healthy" not in status
+    assert "`perdure down`" in lone.run("status").stdout
+    assert "other-release" in [one["problem"] for one in lone.json("status")["problems"]]
 
     lone.run("down")
     lone.run("up")

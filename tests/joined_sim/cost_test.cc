@@ -36,9 +36,9 @@ struct Costs {
 // clang-format off
 //                           store      store copy                      local    node  server
 //                    calls  syncs      bytes sync  packets     bytes packets   wakes   wakes   jobs
-constexpr Costs idle {    0,    63,     32768,   9,     920,    57192,     25,   1501,    125,   226};
-constexpr Costs light{ 2153,  6865,  17769984,  56,   14590,  3864217,   2189,  35740,   6665,  7242};
-constexpr Costs heavy{20664, 16348, 159315456,  98,   79732, 34062526,  24019, 177258,  46378, 16524};
+constexpr Costs idle {    0,    63,     32256,   9,     917,    56965,     25,   1521,    125,   226};
+constexpr Costs light{ 2152,  6869,  17778176,  56,   14598,  3862942,   2194,  35750,   6672,  7258};
+constexpr Costs heavy{20668, 16380, 147112960,  99,   79610, 34055597,  24038, 177190,  46343, 16562};
 // clang-format on
 
 using Row = std::array<std::uint64_t, sizeof(Costs) / sizeof(std::uint64_t)>;
