@@ -14,4 +14,4 @@ A lost blob of a volume shard still fails the backup, since the server's later r
 
 **Cost.** `store.backup/2`, and a new field in the manifest.
 
-**Failed attempts.** At first only a base gave the process's name, so a blob that a batch named was put down to its shard.
+**Failed attempts.** At first only a base gave the process's name, so a blob that a batch named was put down to its shard. A blob that several processes share, such as a program's file, is still put down to only one of them.

@@ -200,15 +200,16 @@ def test_a_damaged_backup_is_refused_and_the_next_mends_it(backed_up, make_site,
 def test_a_blob_that_is_lost_is_named_and_the_rest_is_restored(lone, make_site, backup, tmp_path):
     lone.run("run", "--name", "old", "--", "sh", "-c",
              "head -c 1M /dev/urandom >> /perdure/journal/j")
+    # Its journal is short enough to be in the log. It shares the blobs of its program.
+    lone.run("run", "--name", "new", "--", "sh", "-c", "echo kept >> /perdure/journal/j")
     lone.run("backup", tmp_path / "whole")
     lone.run("down")
     subprocess.run(["shred", "--exact", "-n1", lone.dir / "node-0/store/blobs-1.data"], check=True)
     lone.run("up")
-    lone.run("run", "--name", "new", "--", "sh", "-c", "echo kept >> /perdure/journal/j")
 
     assert "damaged" not in lone.json("backup", tmp_path / "whole")
     for _ in range(2):
-        assert list(lone.json("backup", backup)["damaged"]) == ["the process old"]
+        assert "the process old" in lone.json("backup", backup)["damaged"]
     restored = make_site()
     restored.run("restore", backup)
     restored.run("up", *[f"--except={name}" for name in lone.json("backup", backup)["not_covered"]])
