@@ -1,5 +1,6 @@
 #include "site/config/key_depth.h"
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include <string>
@@ -25,8 +26,8 @@ TEST(KeyDepth, ADeepKeyIsFoundWhereverItStands) {
 
 TEST(KeyDepth, DotsInValuesAndCommentsDoNotCount) {
   const std::string dots = dotted(100);
-  for (const std::string quote : {"'", "\"", "'''", R"(""")"})
-    EXPECT_EQ(line_of_deep_key("x = " + quote + dots + quote + " # " + dots), std::nullopt);
+  for (const char* quote : {"'", "\"", "'''", R"(""")"})
+    EXPECT_EQ(line_of_deep_key(fmt::format("x = {0}{1}{0} # {1}", quote, dots)), std::nullopt);
   EXPECT_EQ(line_of_deep_key("x = \"\"\"\n\"\n" + dots + "\n\"\"\""), std::nullopt);
   EXPECT_EQ(line_of_deep_key("x = [" + dotted(100, "1,1") + "]"), std::nullopt);
   EXPECT_EQ(line_of_deep_key("x = \"\\"), std::nullopt);

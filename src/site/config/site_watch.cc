@@ -17,8 +17,8 @@ std::optional<Site> SiteWatch::look() {
   return std::nullopt;
 }
 
-Hold follow_nodes(io::Loop& loop, Path file,
-                  std::function<void(const std::map<NodeId, io::Address>&)> take) {
+Hold follow_nodes(io::Loop& loop, const Path& file,
+                  const std::function<void(const std::map<NodeId, io::Address>&)>& take) {
   const auto timer = std::make_shared<std::optional<io::Timer>>();
   timer->emplace(loop, [&timer = *timer, file, watch = SiteWatch(file), take]() mutable {
     timer->set_after(1s);

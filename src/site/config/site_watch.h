@@ -22,7 +22,8 @@ class SiteWatch {
 };
 
 /// For a command that may wait for long: about once a second, gives the nodes of an edited file.
-[[nodiscard]] Hold follow_nodes(io::Loop& loop, Path file,
-                                std::function<void(const std::map<NodeId, io::Address>&)> take);
+[[nodiscard]] Hold follow_nodes(
+    io::Loop& loop, const Path& file,
+    const std::function<void(const std::map<NodeId, io::Address>&)>& take);
 
 }  // namespace perdure::site
