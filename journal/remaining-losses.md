@@ -25,7 +25,8 @@ In each of these, two histories leave the same evidence and need opposite answer
 | A new site on a mount point with no note in sight | [It equals a first `up`](bugs/site-disk-not-mounted.md). To ignore a stranger's note for a folder that holds files is a choice |
 | The host takes a lock after a reboot, and a write lands as it does | [Linux keeps no lock through a reboot, and no descriptor crosses machines](locks-have-no-term.md#the-host-can-still-read-half-done-work-in-a-gap). Under systemd, [logins and cron now wait](bugs/logins-came-before-the-locks.md) |
 | Two equal changes at a power cut | [Both leave the same disk](time-of-death.md#what-cannot-be-decided). For a kill of both processes, io_uring would do, and was timed at 40 µs for each append against 0.6 |
-| A message is overtaken after a timeout | [Four designs were modelled, and none can keep all four properties](order-after-a-given-up-take.md) |
+| A message is overtaken after a timeout | [Four designs were modelled and two were built, and none can keep all four properties](order-after-a-given-up-take.md) |
+| A crash counts a wait with no timer as an outage | [Fixed for `--clock paused`. For the default clock, every idle shard would write every 2 s. That was not built](bugs/crash-counted-idle-time-as-an-outage.md) |
 
 ## An attempt was built, and failed
 
