@@ -47,6 +47,7 @@ constexpr std::pair<std::uint32_t, std::string_view> names[] = {
     {PERDURE_OP_LOCK, "lock"},
     {PERDURE_OP_TEST_LOCK, "test-lock"},
     {PERDURE_OP_AWAIT_LOCK, "await-lock"},
+    {PERDURE_OP_AWAIT_WAITERS, "await-waiters"},
     {PERDURE_OP_CONFIRM_LOCKS, "confirm-locks"},
     {PERDURE_OP_CHECK_GAP, "check-gap"},
     {PERDURE_OP_OPEN_QUEUE, "open-queue"},

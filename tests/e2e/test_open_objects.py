@@ -36,6 +36,38 @@ def test_what_is_open_stays_itself_whatever_others_rename(lone, tmp_path):
     assert lone.run("run", *MOUNTS, "--", *program, "/again").stdout == native
 
 
+RING_MEMBER = """
+import errno, fcntl, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+own, wanted = [open(path, "w") for path in sys.argv[1:]]
+fcntl.lockf(own, fcntl.LOCK_EX)
+print("ready", flush=True)
+signal.sigwait([signal.SIGUSR1])
+try: fcntl.lockf(wanted, fcntl.LOCK_EX); print("granted")
+except OSError as error: print(errno.errorcode[error.errno])
+"""
+
+
+@pytest.mark.parametrize("servers", ["ab", "aab", "abab", "abc"])
+def test_a_deadlock_of_record_locks_on_several_servers_has_one_victim(empty_site, servers):
+    site = empty_site.up(nodes=1, storage=3)
+    mounts = [f"--mount=/{name}=storage-{number}" for number, name in enumerate("abc")]
+    files = [f"/{server}/{number}" for number, server in enumerate(servers)]
+    names = [f"member-{number}" for number in range(len(files))]
+    for name, own, wanted in zip(names, files, files[1:] + files[:1]):
+        site.run("run", "--detach", "--name", name, *mounts, "--", "python3", "-Sc", RING_MEMBER,
+                 own, wanted)
+        site.wait_for_lines(name, 1)
+
+    for name in names:
+        site.run("kill", "--signal", "USR1", name)
+
+    for name in names:
+        site.run("wait", name)
+    outcomes = sorted(site.run("logs", name).stdout.split()[-1] for name in names)
+    assert outcomes == ["EDEADLOCK"] + ["granted"] * (len(names) - 1)
+
+
 def test_a_deadlock_of_record_locks_between_its_processes_is_broken(lone):
     for where in (MOUNTS, []):
         done = lone.run("run", *where, "--", "python3", "-c", DEADLOCK)

@@ -32,6 +32,9 @@ bool denies_lease(const calls::Outcome& outcome) {
 
 constexpr Duration letting_go_patience = 10s;
 
+/// In a Memo: the number of the first request for a lock, which also names the wait for it.
+const Key first_request("first lock request");
+
 constexpr auto has_left = [](const auto& entry) { return entry.second.has_left; };
 
 }  // namespace
@@ -130,15 +133,61 @@ Result<> ServerLocks::set(Memo& memo, LockOwner id, std::uint64_t domain, const 
   while (true) {
     const Result<> taken = try_to_set(memo, id, domain, lock, waits);
     if (taken || taken.error().code != EAGAIN || !waits) return taken;
+    const std::vector<ServerLocks*> others = others_in_reach(id, lock);
     const auto freed = memo.ask(Key("await lock"), [&] {
       calls::Operation wait = about_lock(PERDURE_OP_AWAIT_LOCK, id, owner.whole_file, lock);
       if (!services_.has(quirk::unconfirmed_locks)) wait.add_numbers(std::max(lock.pid, 0));
+      if (!others.empty()) {
+        wait.add_numbers(static_cast<std::int64_t>(memo.first(first_request, 0)));
+        std::string& marks = *wait.add_strings();
+        for (const ServerLocks* other : others) {
+          if (const std::string* some = memo.note(other->marks_key())) marks += *some;
+        }
+      }
       return call(owner.handle, std::move(wait));
     });
-    if (!freed && freed.error().code == blocked_code) return waiting();
-    TRY(outcome_of(*TRY(freed)));
+    if (!freed && freed.error().code == blocked_code) {
+      bool has_news = false;
+      for (ServerLocks* other : others) has_news |= TRY(other->follow_waiters(memo, lock.pid));
+      if (!has_news) return waiting();
+    } else {
+      TRY(outcome_of(*TRY(freed)));
+    }
     memo.forget_calls();
   }
+}
+
+const ServerLocks::Owner* ServerLocks::any_holder_of_records() const {
+  for (const auto& [id, owner] : owners_) {
+    if (!owner.whole_file && !owner.has_left && !owner.held.empty()) return &owner;
+  }
+  return nullptr;
+}
+
+std::vector<ServerLocks*> ServerLocks::others_in_reach(LockOwner id, const RecordLock& lock) {
+  std::vector<ServerLocks*> others;
+  if (owners_.at(id).whole_file || lock.pid <= 0 || services_.has(quirk::deadlocks_across_servers))
+    return others;
+  for (auto& [server, other] : all_) {
+    if (&other != this && other.any_holder_of_records() != nullptr) others.push_back(&other);
+  }
+  return others;
+}
+
+Result<bool> ServerLocks::follow_waiters(Memo& memo, int pid) {
+  const auto answer = memo.ask(Key("await waiters", device_), [&] {
+    const std::string* known = memo.note(marks_key());
+    const auto number = static_cast<std::int64_t>(memo.first(first_request, 0));
+    return services_.outside.calls.call(
+        any_holder_of_records()->handle,
+        make_operation(PERDURE_OP_AWAIT_WAITERS, {pid, number}, {known != nullptr ? *known : ""}));
+  });
+  if (!answer) return false;
+  const calls::Outcome& outcome = (*answer)->outcome;
+  if (outcome.error() == EDEADLK) return fail(EDEADLK);
+  if (outcome.error() != 0 || outcome.strings().empty()) return false;
+  memo.set_note(marks_key(), outcome.strings(0));
+  return true;
 }
 
 Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, std::uint64_t domain,
@@ -164,6 +213,7 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, std::uint64_t domain,
         unlocks ? stamp_release(owner, operation) : stamp(operation);
         const CallId call = TRY(services_.outside.calls.call(owner.handle, operation));
         if (owner.held.empty()) owner.first_grant = call;
+        if (waits) std::ignore = memo.first(first_request, call.value());
         if (!unlocks) {
           ++owner.unread_requests;
           memo.set_note(is_unread, {});

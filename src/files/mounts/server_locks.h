@@ -182,6 +182,13 @@ class ServerLocks {
   [[nodiscard]] const std::string& server() const;
   Result<> try_to_set(Memo& memo, LockOwner id, std::uint64_t domain, const RecordLock& lock,
                       bool waits);
+  /// While `lock` is awaited here: the other servers on which the image has record locks.
+  [[nodiscard]] std::vector<ServerLocks*> others_in_reach(LockOwner id, const RecordLock& lock);
+  /// For a wait on another server. True if the marks of those who wait for `pid` here have changed.
+  /// EDEADLK if that wait is among them.
+  Result<bool> follow_waiters(Memo& memo, int pid);
+  [[nodiscard]] const Owner* any_holder_of_records() const;
+  [[nodiscard]] Key marks_key() const { return Key("marks of waiters", device_); }
   /// A change on another server, which began under its locks and which nobody waits for, may yet
   /// land. The next holder would miss it.
   [[nodiscard]] bool has_strays(Owner& owner) const;

@@ -220,7 +220,7 @@ CallPtr CallTable::prepare(HandleId id, const calls::Operation& operation) {
   INVARIANT(!handle.held);
   if (handle.is_stale) return answered_call(calls::refusal(ESTALE));
   if (!calls::is_read(operation)) ++handle.sequence;
-  if (operation.code() != PERDURE_OP_AWAIT_LOCK) {
+  if (operation.code() != PERDURE_OP_AWAIT_LOCK && operation.code() != PERDURE_OP_AWAIT_WAITERS) {
     return encode(SavedCall::SERVER, handle.server, id, handle.sequence, &handle.capability,
                   operation);
   }

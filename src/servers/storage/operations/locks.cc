@@ -2,6 +2,10 @@
 
 #include <fnmatch.h>
 
+#include <cstring>
+
+#include "base/hash.h"
+
 namespace perdure::servers::storage {
 namespace {
 
@@ -22,6 +26,31 @@ constexpr int pid_index = 6;
 constexpr int would_wait_index = 7;
 /// And among those of PERDURE_OP_AWAIT_LOCK.
 constexpr int waiters_pid_index = 5;
+constexpr int wait_number_index = 6;
+
+std::uint64_t mark_of(const kit::Call& call, std::int64_t wait_number) {
+  return hash64(call.holder.process.bytes(), wait_number);
+}
+
+std::string packed(const LockWaits::Marks& marks) {
+  std::string bytes;
+  for (const std::uint64_t mark : marks)
+    bytes.append(reinterpret_cast<const char*>(&mark), sizeof mark);
+  return bytes;
+}
+
+/// Of a call of PERDURE_OP_AWAIT_LOCK.
+LockWaits::Marks marks_of(const kit::Call& call) {
+  if (call.number(wait_number_index) == 0) return {};
+  LockWaits::Marks marks{mark_of(call, call.number(wait_number_index))};
+  std::uint64_t mark = 0;
+  for (std::string_view rest = call.string(0); rest.size() >= sizeof mark;
+       rest.remove_prefix(sizeof mark)) {
+    std::memcpy(&mark, rest.data(), sizeof mark);
+    marks.insert(mark);
+  }
+  return marks;
+}
 
 std::unexpected<Error> is_locked() { return fail(EAGAIN, "the file is locked"); }
 
@@ -39,6 +68,8 @@ Result<kit::Outcome> Locks::perform(const kit::Call& call) {
       return test(call);
     case PERDURE_OP_AWAIT_LOCK & ~PERDURE_OP_WAIT_BIT:
       return await(call);
+    case PERDURE_OP_AWAIT_WAITERS & ~PERDURE_OP_WAIT_BIT:
+      return await_waiters(call);
     case PERDURE_OP_CONFIRM_LOCKS:
       return kit::success({},
                           {lender_.offer(call.holder.process, files_on_host(call.holder.process))});
@@ -132,7 +163,7 @@ Result<kit::Outcome> Locks::await(const kit::Call& call) {
     const std::int64_t pid = call.number(waiters_pid_index);
     if (wish.whole_file || pid == 0) return is_locked();
     held.push_back(
-        TRY(waits_.begin({{call.holder.process, pid}, call.object.id, wish.range},
+        TRY(waits_.begin({{call.holder.process, pid}, call.object.id, wish.range, marks_of(call)},
                          [&](const auto& wait) { return find_holders(call.context, wait); })));
     return is_locked();
   }
@@ -143,6 +174,24 @@ Result<kit::Outcome> Locks::await(const kit::Call& call) {
   }
   on_awaited(ObjectId{call.object.id});
   return is_locked();
+}
+
+Result<kit::Outcome> Locks::await_waiters(const kit::Call& call) {
+  LockWaits::Marks marks =
+      waits_.marks_behind({call.holder.process, call.number(0)},
+                          [&](const auto& wait) { return find_holders(call.context, wait); });
+  const std::uint64_t own = mark_of(call, call.number(1));
+  if (marks.contains(own)) return fail(EDEADLK, "the lock's holder waits for the caller");
+  marks.erase(marks.begin(), marks.lower_bound(own));
+  if (const std::string bytes = packed(marks); bytes != call.string(0))
+    return kit::success({}, {bytes});
+  watched_.insert(call.object.id);
+  return fail(EAGAIN);
+}
+
+void Locks::do_chores(kit::Context& context) {
+  turns_.do_chores(context);
+  for (const std::uint64_t object : std::exchange(watched_, {})) context.wake_all(object);
 }
 
 bool Locks::is_free_for(const kit::Call& call, const LockTurns::Turn& wanted) {

@@ -38,8 +38,8 @@ class Locks {
   void evict(kit::Context& context, const std::set<ProcessId>& processes);
   void release_process(kit::Context& context, ProcessId process);
   void release_all();
-  [[nodiscard]] virtual bool has_chores() const { return turns_.has_chores(); }
-  virtual void do_chores(kit::Context& context) { turns_.do_chores(context); }
+  [[nodiscard]] virtual bool has_chores() const { return turns_.has_chores() || !watched_.empty(); }
+  virtual void do_chores(kit::Context& context);
   /// Lets go of the locks of other servers. Call it once a batch is applied, or undone.
   void give_back_loans(const std::function<bool(ProcessId)>& is_still_changing) {
     borrower_.give_back(is_still_changing);
@@ -113,6 +113,7 @@ class Locks {
   Result<kit::Outcome> grant(const kit::Call& call, const Wish& wish);
   Result<kit::Outcome> test(const kit::Call& call);
   Result<kit::Outcome> await(const kit::Call& call);
+  Result<kit::Outcome> await_waiters(const kit::Call& call);
   static Result<Wish> wish_of(const kit::Call& call);
   [[nodiscard]] Conflicts find_conflicts(const kit::Call& call, const LockTurns::Turn& wanted);
   /// Of durable processes: no lock or turn of another owner is in its way.
@@ -128,6 +129,8 @@ class Locks {
 
   LockBorrower borrower_;
   LockWaits waits_;
+  /// The objects on which a call of PERDURE_OP_AWAIT_WAITERS waits. Each chore tries it again.
+  std::set<std::uint64_t> watched_;
   LockTurns turns_;
   LockPlaces places_;
 };
