@@ -612,8 +612,58 @@ class HolderAtPowerCut : public BusyHolder, public ::testing::WithParamInterface
     ASSERT_TRUE(disk_.remount());
   }
 
+  /// The power fails amid its write of a block of "table", which then holds `torn`.
+  void tear(const std::string& torn) {
+    put("table", old_block);
+    ::syncfs(open_file(disk_.folder(), O_RDONLY)->get());
+    lock();
+    ASSERT_EQ(cat("table"), old_block);
+    perform(open("table"), PERDURE_OP_WRITE, {0}, {new_block});
+    commit();
+    die_after({"pwritev2"}, [&] { disk_.cut_power(GetParam()); }, [&] { apply(); });
+    kill();
+    const Path image = disk_.folder().native() + ".img";
+    const std::string bytes = read_file(image).value();
+    for (std::size_t at = 0; at < bytes.size(); at += block_bytes) {
+      const std::string block = bytes.substr(at, block_bytes);
+      if (block != old_block && block != new_block) continue;
+      ASSERT_TRUE(write_at(open_file(image, O_WRONLY)->get(), at, torn));
+    }
+    ASSERT_TRUE(disk_.remount());
+    ASSERT_EQ(get("table"), torn);
+  }
+
+  const std::string old_block = std::string(block_bytes, 'o');
+  const std::string new_block = std::string(block_bytes, 'n');
+  const std::string half_written = new_block.substr(0, 1024) + old_block.substr(1024);
   LoopDisk disk_{scratch_.path() / "disk"};
 };
+
+TEST_P(HolderAtPowerCut, KeepsItsLockThoughItsWriteIsTorn) {
+  tear(half_written);
+  restart();
+
+  EXPECT_THAT(revoked_, IsEmpty());
+  EXPECT_EQ(get("table"), new_block);
+}
+
+TEST_P(HolderAtPowerCut, ButNotIfTheHostHasWrittenThereSince) {
+  tear(half_written);
+  wait_past_death(2s);
+  host(
+      "cp -p table ../was && printf x | dd of=table bs=1 seek=3000 conv=notrunc status=none && "
+      "touch -r ../was table");
+  restart();
+
+  EXPECT_TRUE(has_lost());
+}
+
+TEST_P(HolderAtPowerCut, NorIfNoSectorHasItsWrite) {
+  tear(std::string(block_bytes, 'x'));
+  restart();
+
+  EXPECT_TRUE(has_lost());
+}
 
 TEST_P(HolderAtPowerCut, NeverLosesItsLock) {
   survive(25, [&] { cut(); });

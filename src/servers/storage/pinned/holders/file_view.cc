@@ -64,6 +64,21 @@ std::int64_t FileView::last_edit_of(std::int64_t index) const {
   return 0;
 }
 
+bool FileView::has_begun_write_in(std::int64_t index) const {
+  constexpr std::int64_t sector_bytes = 512;
+  for (const Edit& edit : unfinished_) {
+    const std::int64_t start = edit.intent.offset();
+    const std::string_view data = edit.intent.data();
+    for (std::int64_t at = index * block_bytes; at < (index + 1) * block_bytes;
+         at += sector_bytes) {
+      const std::int64_t from = std::max(at, start);
+      const std::int64_t count = std::min(at + sector_bytes, start + std::ssize(data)) - from;
+      if (count > 0 && file_.peek(from, count) == data.substr(from - start, count)) return true;
+    }
+  }
+  return false;
+}
+
 std::int64_t size_after(const Intent& edit, std::int64_t size) {
   return edit.kind() == Intent::TRUNCATE ? edit.offset() : std::max(size, end_of(edit));
 }

@@ -6,7 +6,7 @@
 
 namespace perdure::servers::storage {
 
-/// Bytes are seen in blocks of this size, which a crash leaves either old or new.
+/// Bytes are seen in blocks of this size. Only a power cut leaves one partly old and partly new.
 inline constexpr std::int64_t block_bytes = 4096;
 
 /// Zeros at the end do not count, so a block's hash says nothing of its file's size.
@@ -37,6 +37,8 @@ class FileView {
   [[nodiscard]] std::int64_t last_edit() const;
   /// The same for that block's bytes.
   [[nodiscard]] std::int64_t last_edit_of(std::int64_t index) const;
+  /// Whether some sector of that block already has what an unfinished write puts there.
+  [[nodiscard]] bool has_begun_write_in(std::int64_t index) const;
 
  private:
   Inode file_;

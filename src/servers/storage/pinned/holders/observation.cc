@@ -226,11 +226,16 @@ bool Observation::fits_time(const Inode& file, const EditTest& may_be_made, bool
                      Duration(std::abs(modified_ns - seen.modified_ns().versions(0).value())) < 1s);
 }
 
-bool Observation::fits_bytes(const Inode& file, const EditTest& may_be_made) const {
+bool Observation::fits_bytes(const Inode& file, const EditTest& may_be_made,
+                             const std::optional<FileView>& redone) const {
   const FileView view(file, {});
   return spans(seen.size(), view.size(), may_be_made) &&
          std::ranges::all_of(blocks, [&](const auto& block) {
-           return allows(block.second, hash_of_block(view.block(block.first)), may_be_made);
+           const auto& [index, fact] = block;
+           const auto fits = [&](const FileView& one) {
+             return allows(fact, hash_of_block(one.block(index)), may_be_made);
+           };
+           return fits(view) || (redone && redone->has_begun_write_in(index) && fits(*redone));
          });
 }
 

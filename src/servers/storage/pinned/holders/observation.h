@@ -68,8 +68,10 @@ struct Observation {
   [[nodiscard]] bool has_finished_edit(const EditTest& is_unfinished) const;
   void finish_edits(const FileView& view, const EditTest& is_unfinished);
 
-  /// Whether a crash alone can have left the file with its size and bytes.
-  [[nodiscard]] bool fits_bytes(const Inode& file, const EditTest& may_be_made) const;
+  /// Whether a crash alone can have left the file with its size and bytes. A block that looks
+  /// torn is judged as it is in `redone`, if there is that.
+  [[nodiscard]] bool fits_bytes(const Inode& file, const EditTest& may_be_made,
+                                const std::optional<FileView>& redone) const;
   [[nodiscard]] bool fits_extents(const Inode& file, const EditTest& may_be_made) const;
   /// The same for its time, which a copy may have rounded or lost.
   [[nodiscard]] bool fits_time(const Inode& file, const EditTest& may_be_made, bool is_copy) const;

@@ -37,8 +37,10 @@ struct Check {
                               to_ns(status->stx_ctime) <= observation.seen.changed_ns();
     const bool time_vouches =
         is_untouched && !evidence.is_copy && evidence.is_written_since(file).has_value();
+    const std::optional<FileView> redone =
+        evidence.may_be_torn(file) ? std::optional(lookout.view(file)) : std::nullopt;
     return observation.fits_time(file, evidence.may_be_made, evidence.is_copy) &&
-           observation.fits_bytes(file, evidence.may_have_written) &&
+           observation.fits_bytes(file, evidence.may_have_written, redone) &&
            (time_vouches || observation.fits_extents(file, evidence.may_have_written));
   }
 

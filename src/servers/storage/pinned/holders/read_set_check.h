@@ -14,6 +14,8 @@ struct Evidence {
   /// Whether a file's time shows another program's write after its unfinished edits. Empty if the
   /// server died inside one, and may have left that time.
   std::function<std::optional<bool>(const Inode& file)> is_written_since;
+  /// A power cut may have come amid its unfinished edits, and no program has changed it since.
+  std::function<bool(const Inode& file)> may_be_torn;
   /// Whether anything in a folder, or its list of names, has a time in the gap.
   std::function<bool(const Inode& folder)> has_time_in_gap;
   /// The root is a copy.

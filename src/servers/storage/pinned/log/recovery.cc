@@ -52,6 +52,14 @@ std::optional<bool> Recovery::is_written_since(const Inode& file) const {
   return has_known_time ? std::optional(false) : std::nullopt;
 }
 
+bool Recovery::may_be_torn(const Inode& file) const {
+  const auto found = edits_.find(parts_.objects.id_of(file).value_or(ObjectId{}));
+  return found != edits_.end() &&
+         parts_.attempts.has_lost_cache(found->second.back().intent, file) &&
+         !found->second.back().intent.is_in_copy() &&
+         !parts_.attempts.is_changed_since(found->second, file);
+}
+
 Result<> Recovery::save_findings() {
   if (edits_.empty()) return {};
   std::vector<Attempts::Finding> findings;

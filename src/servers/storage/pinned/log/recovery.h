@@ -48,6 +48,8 @@ class Recovery {
   }
   /// For Evidence::is_written_since.
   [[nodiscard]] std::optional<bool> is_written_since(const Inode& file) const;
+  /// For Evidence::may_be_torn.
+  [[nodiscard]] bool may_be_torn(const Inode& file) const;
   Result<Rewritten> redo(kit::Context& context, Known known);
   /// Call it once the changes of names are confirmed, which may give a file its path back.
   Result<> end_redo();
