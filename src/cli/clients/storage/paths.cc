@@ -21,7 +21,7 @@ calls::Operation ask_for_page(std::string_view after) {
 }
 
 /// Leaves its last name in `name`.
-Result<Entries> parse_page(const std::string& folder, const calls::Outcome& page,
+Result<Entries> parse_page(const std::string& folder, const calls::Outcome& page, Depth depth,
                            std::string& name) {
   Entries entries;
   const std::string& names = page.strings(0);
@@ -32,8 +32,10 @@ Result<Entries> parse_page(const std::string& folder, const calls::Outcome& page
     std::string path = folder.empty() ? name : fmt::format("{}/{}", folder, name);
     std::array<std::int64_t, 3> status{};
     statuses.remove_prefix(statuses.copy(reinterpret_cast<char*>(status.data()), sizeof status));
-    const auto [mode, size, modified_ns] = status;
+    auto [mode, size, modified_ns] = status;
     if (mode == -ENOENT) continue;  // Removed meanwhile.
+    // It is the place of a disk that is missing, and only what lies below it is unknown.
+    if (mode == -ENOMEDIUM && depth == Depth::folder) mode = S_IFDIR;
     if (mode < 0) TRY(about(path, calls::unless_refused(calls::refusal(static_cast<int>(-mode)))));
     entries.push_back({{static_cast<mode_t>(mode), size, modified_ns}, std::move(path)});
   }
@@ -113,7 +115,7 @@ Result<> list_entries(Connection& storage, const Path& top, Depth depth,
     TRY(pipeline.finish());
     for (Folder& folder : folders) {
       for (std::string name;;) {
-        const Entries entries = TRY(parse_page(folder.path, folder.page, name));
+        const Entries entries = TRY(parse_page(folder.path, folder.page, depth, name));
         TRY(visit(entries));
         for (const Entry& entry : entries) {
           if (depth == Depth::tree && S_ISDIR(entry.mode)) unread.push_back(entry.path);
