@@ -163,8 +163,15 @@ Result<Place> SharedTmp::prepare_nested(Place& place) {
     return TRY(mount_.stat(folder)).mode;
   };
   TRY(mode_up_to(place.path.rfind('/')));
-  if ((TRY(mode_up_to(place.path.find('/', path().size() + 1))) & (S_IRWXG | S_IRWXO)) != 0)
+  if ((TRY(mode_up_to(place.path.find('/', path().size() + 1))) & (S_IRWXG | S_IRWXO)) != 0) {
+    if (!std::exchange(has_refused_nested_, true)) {
+      services_.outside.control.report(fmt::format(
+          "{} was refused: the host cannot have a program's named pipe or socket, so its folder "
+          "there must have mode 0700",
+          place.path));
+    }
     return fail(EPERM);
+  }
   Place mirror = mirror_of(place);
   own_.prepare_folder(std::string_view(mirror.path).substr(0, mirror.path.rfind('/')), S_IRWXU);
   return mirror;

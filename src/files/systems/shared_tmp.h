@@ -152,6 +152,8 @@ class SharedTmp final : public FileSystem {
   std::vector<std::weak_ptr<const Move>> moves_;
   /// Oldest first.
   std::list<Departure> departures_;
+  /// The operator is told only once.
+  bool has_refused_nested_ = false;
 };
 
 }  // namespace perdure::files
