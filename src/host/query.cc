@@ -87,11 +87,25 @@ Result<> add_page(calls::Outcome& outcome, const Found& found, std::string_view 
   return {};
 }
 
+struct flock readers_lock(const std::string& range) {
+  struct flock lock{.l_type = F_RDLCK};
+  std::istringstream(range) >> lock.l_start >> lock.l_len;
+  return lock;
+}
+
+Result<> add_writer(calls::Outcome& outcome, const Found& found, const std::string& range) {
+  const Fd file = TRY(open_found(found));
+  struct flock lock = readers_lock(range);
+  if (::fcntl(file.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return {};
+  outcome.add_numbers(lock.l_start);
+  outcome.add_numbers(lock.l_len);
+  return {};
+}
+
 /// If not, it takes the lock, which ends when the file is closed.
 bool excludes_reader(const Fd& file, const std::string& range) {
   if (range.empty()) return ::flock(file.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
-  struct flock lock{.l_type = F_RDLCK};
-  std::istringstream(range) >> lock.l_start >> lock.l_len;
+  struct flock lock = readers_lock(range);
   return ::fcntl(file.get(), F_OFD_SETLK, &lock) != 0 && (errno == EAGAIN || errno == EACCES);
 }
 
@@ -133,6 +147,8 @@ Result<> describe(const calls::Operation& query, const Found& found, Reply& repl
       return {};
     case query_list:
       return add_page(reply.outcome, found, query.strings_size() > 2 ? query.strings(2) : "");
+    case query_find_writer:
+      return add_writer(reply.outcome, found, query.strings_size() > 2 ? query.strings(2) : "");
     case query_lock:
       return add_lock(query, found, reply);
     default:

@@ -55,6 +55,9 @@ enum Query : std::uint32_t {
   /// These two have only a path. The node answers them, as reservations.h says.
   query_reserve = 9,
   query_unreserve = 10,
+  /// A third string is the bytes "START LENGTH". -> (start and length of a writer's lock of
+  /// fcntl(2) on any of them), or () if there is none.
+  query_find_writer = 11,
 };
 
 [[nodiscard]] constexpr bool can_tell_way(std::uint32_t query) {

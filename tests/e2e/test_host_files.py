@@ -457,7 +457,7 @@ def test_a_kept_connection_misses_no_commit_and_holds_up_no_new_one(lone, host_f
         assert next(reader) == "done"
 
 
-def test_one_connections_lock_vouches_for_no_older_copy_of_another(lone, host_folder):
+def test_one_connections_lock_brings_another_up_to_date(lone, host_folder):
     with contextlib.closing(sqlite3.connect(host_folder / "db", isolation_level=None)) as host:
         host.executescript("create table t(a); insert into t values(1)")
         reader = steps(lone, host_folder, f"{CONNECTIONS}early = connect()",
@@ -467,7 +467,55 @@ def test_one_connections_lock_vouches_for_no_older_copy_of_another(lone, host_fo
 
         host.execute("insert into t values(1)")
 
-        assert list(reader) == ["done", "EIO", "done"]
+        assert list(reader) == ["done"] * 3
+
+
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_kept_connections_see_each_commit_of_the_host(lone, host_folder, has_outage):
+    with contextlib.closing(sqlite3.connect(host_folder / "db", isolation_level=None)) as host:
+        host.execute("create table t(a)")
+        commit = "insert into t values(zeroblob(9000))"
+        reader = steps(lone, host_folder,
+                       f"{CONNECTIONS}a, b, unused = count(connect(), 0), count(connect(), 0), "
+                       "connect()", "count(a, 1)",
+                       "a.execute('begin'); count(a, 2); count(b, 2); count(unused, 2); a.commit()",
+                       "count(b, 3); count(a, 3)")
+        assert next(reader) == "done"
+
+        for _ in range(3):
+            host.execute(commit)
+            if has_outage:
+                lone.kill("node-0")
+                lone.run("up")
+            assert next(reader) == "done"
+
+
+def test_a_reader_does_not_take_a_live_writers_journal_for_a_dead_ones(lone, host_folder):
+    with contextlib.closing(sqlite3.connect(host_folder / "db", isolation_level=None)) as host:
+        host.executescript("pragma synchronous=off; create table t(a);"
+                           "begin; insert into t values(1)")
+        assert next(steps(lone, host_folder, f"{CONNECTIONS}count(connect(), 0)")) == "done"
+
+
+def test_a_kept_connection_reads_only_whole_commits_of_a_busy_host(lone, host_folder):
+    with contextlib.closing(sqlite3.connect(host_folder / "db", 60, isolation_level=None)) as host:
+        host.executescript("pragma synchronous=off; create table t(a, b);" +
+                           "insert into t values(0, zeroblob(3000));" * 50)
+        lone.run("run", "--detach", "--name", "reader", "--", "python3", "-Sc", f"""import sqlite3
+db, seen = sqlite3.connect('file:{host_folder}/db?mode=ro', 60, uri=True), set()
+while len(seen) < 30:
+    ((version,),) = db.execute('select distinct a from t').fetchall()
+    assert version >= max(seen, default=0)
+    seen.add(version)""")
+
+        def commit():
+            for _ in range(20):
+                host.execute("update t set a = a + 1")
+            return lone.json("inspect", "reader")["state"] == "exited"
+
+        eventually(commit)
+    assert lone.run("logs", "reader").stderr == ""
+    lone.run("wait", "reader")
 
 
 def test_programs_share_a_part_of_their_nodes_descriptors_for_locks(cramped, host_folder):
@@ -537,20 +585,21 @@ def test_mounted_modules_that_were_replaced_in_an_outage_are_reported(lone, cras
 
 @pytest.mark.parametrize("crashes", [False, True])
 def test_modules_that_were_upgraded_in_an_outage_are_reported(lone, host_folder, crashes):
-    for name in "plain", "compiled", "same":
+    for name in "plain", "compiled", "same", "touched":
         (host_folder / f"{name}.py").write_text("VERSION = 1\n")
-    py_compile.compile(host_folder / "compiled.py")
+    for name in "compiled", "touched":
+        py_compile.compile(host_folder / f"{name}.py")
     # After a crash only its log tells what it has loaded, and after `down` only its checkpoint.
     lone.run("run", "--detach", "--name", "app", "--checkpoint-every", 3600,
              "--env", f"PYTHONPATH={host_folder}", "--", "python3", "-uSc",
-             "import plain, compiled, same, signal; print('ready'); signal.pause()")
+             "import plain, compiled, same, touched, signal; print('ready'); signal.pause()")
     lone.wait_for_lines("app", 1)
 
     if crashes:
         lone.kill("node-0")
     else:
         lone.run("down")
-    for name, version in ("plain", 2), ("compiled", 22), ("same", 1):
+    for name, version in ("plain", 2), ("compiled", 2), ("same", 1), ("touched", 1):
         (host_folder / f"{name}.py").write_text(f"VERSION = {version}\n")
     lone.run("up")
 

@@ -45,7 +45,7 @@ std::uint64_t HostLocks::next_id() {
 }
 
 Result<> HostLocks::take(Memo& memo, Owner owner, const LockRange& range, const std::string& path,
-                         const Copy& copy, calls::Operation query,
+                         const std::function<Copy()>& copy, calls::Operation query,
                          const std::function<Result<bool>(const calls::Outcome&)>& vouches) {
   const Key key("host lock");
   const std::uint64_t asked_in =
@@ -67,6 +67,7 @@ Result<> HostLocks::take(Memo& memo, Owner owner, const LockRange& range, const 
   });
   const calls::Outcome& outcome = TRY(answer)->outcome;
   const Result<bool> is_kept = vouches(outcome);
+  if (!is_kept && must_run_again(is_kept.error())) return blocked();
   const std::uint64_t id = memo.first(Key("host lock's ID"), 0);
   const auto lock = std::ranges::find(*state_.mutable_locks(), id, &Lock::id);
   // Another thread may have released it already.
@@ -80,7 +81,7 @@ Result<> HostLocks::take(Memo& memo, Owner owner, const LockRange& range, const 
       // One on some bytes guards their file, and those that continue its name, as a journal does.
       if (range.start != 0 || range.end != LockRange::no_end) lock->set_scope(path);
       if (is_sqlites(range)) {
-        *lock->mutable_database() = copy;
+        *lock->mutable_database() = copy();
         lock->set_process(author_.process);
       }
     }
@@ -178,15 +179,21 @@ void HostLocks::note_use(std::string_view path, const Copy& copy) {
   use.set_content(copy.content());
 }
 
-Result<> HostLocks::allow_using(std::string_view path, const Copy& copy) {
-  note_use(path, copy);
+std::optional<HostLocks::Copy> HostLocks::later_locked_copy(std::string_view path,
+                                                            const Copy& copy) const {
   const auto is_on_later = [&](const Lock& lock) {
     const Copy& locked = lock.database();
     return is_on_database(lock, path) && lock.process() == author_.process &&
            locked.file() == copy.file() && locked.content() != copy.content() &&
            locked.modified_ns() >= copy.modified_ns();
   };
-  if (std::ranges::none_of(state_.locks(), is_on_later)) return {};
+  const auto lock = std::ranges::find_if(state_.locks(), is_on_later);
+  return lock != state_.locks().end() ? std::optional(lock->database()) : std::nullopt;
+}
+
+Result<> HostLocks::allow_using(std::string_view path, const Copy& copy) {
+  note_use(path, copy);
+  if (!later_locked_copy(path, copy)) return {};
   return refuse(
       "a read of a host's database was refused, since that has changed after the program opened "
       "it; close all connections to it first");

@@ -30,9 +30,9 @@ class HostLocks {
 
   [[nodiscard]] Owner add_owner() { return next_id(); }
   /// Asks the node by a `query_lock` of the file at `path`, and gives its answer. `vouches` says
-  /// whether to keep the lock.
+  /// whether to keep the lock, and may block. `copy` is asked after it.
   Result<> take(Memo& memo, Owner owner, const LockRange& range, const std::string& path,
-                const Copy& copy, calls::Operation query,
+                const std::function<Copy()>& copy, calls::Operation query,
                 const std::function<Result<bool>(const calls::Outcome&)>& vouches);
   /// The node lets go of a lock once none of its bytes is left. This calls nothing in Outside.
   void release(Owner owner, const LockRange& range = {});
@@ -53,7 +53,10 @@ class HostLocks {
   /// The calling thread has opened, examined or read that copy. SQLite examines a connection's own
   /// just before it opens the log.
   void note_use(std::string_view path, const Copy& copy);
-  /// ENOLCK if the caller has SQLite's lock on a later version of that file.
+  /// The copy for which the caller has SQLite's lock, if that is a later one of that file.
+  [[nodiscard]] std::optional<Copy> later_locked_copy(std::string_view path,
+                                                      const Copy& copy) const;
+  /// ENOLCK if there is one.
   Result<> allow_using(std::string_view path, const Copy& copy);
   /// The last step of a regular file's open. A log fits only what its database holds now, which
   /// `content_of` finds out.

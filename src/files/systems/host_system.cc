@@ -21,6 +21,8 @@ namespace {
 
 constexpr std::string_view host_kind = "host";
 constexpr std::string_view record_locks_kind = "host record locks";
+/// A file that is younger may be written again and keep its time.
+constexpr Duration settling_time = 20ms;
 /// The size is made up, since the real one differs between nodes. `df` would skip a size of 0.
 constexpr Space read_only_space{.magic = SQUASHFS_MAGIC, .bytes = 1 << 30, .read_only = true};
 
@@ -106,6 +108,12 @@ std::string preface_of(const Services& services, std::string_view path, const St
   return fmt::format("127.0.1.1\t{}\n", services.kernel_tree->host_name());
 }
 
+/// As the queries about locks take it.
+std::string text_of(const LockRange& range) {
+  return fmt::format("{} {}", range.start,
+                     range.end == LockRange::no_end ? 0 : range.end - range.start);
+}
+
 HostLocks::Copy copy_of(const Status& status, std::optional<FileId> pinned) {
   HostLocks::Copy copy;
   copy.set_file(Key("host", status.device, status.inode).value());
@@ -185,14 +193,27 @@ class HostFile final : public NamedFile {
     if (range.type != F_UNLCK && locks_->is_beside_database(path().text(), "-shm")) return {};
     FileRef& holder = caller.record_locks(*this);
     if (!holder) holder = std::make_shared<ProcessLocks>(*locks_, locks_->add_owner());
-    const std::uint64_t length = range.end == LockRange::no_end ? 0 : range.end - range.start;
     return set_lock(caller.memo, dynamic_cast<ProcessLocks&>(*holder).owner(), range,
-                    fmt::format("{} {}", range.start, length), waits);
+                    text_of(range), waits);
+  }
+  /// SQLite takes a journal for the remains of a crash unless it finds its writer's lock.
+  Result<std::optional<RecordLock>> find_conflict(const Caller& caller, LockRange wanted) override {
+    // The index of a log is of no use here, whoever has locked it: see `lock_records`.
+    if (is_uploaded() || services().has(quirk::stale_host_databases) ||
+        path().text().ends_with("-shm")) {
+      return NamedFile::find_conflict(caller, wanted);
+    }
+    const auto& found =
+        TRY(ask(caller.memo, host::query_find_writer, text_of(wanted)))->outcome.numbers();
+    if (found.size() < 2) return std::nullopt;
+    const auto start = static_cast<std::uint64_t>(found[0]);
+    return RecordLock{{F_WRLCK, start, found[1] == 0 ? LockRange::no_end : start + found[1]}};
   }
 
   Result<Status> stat(Memo& memo) override {
     if (!may_be_locked()) return first_status();
     if (pinned_ && locks_->is_beside_database(path().text(), "-wal")) TRY(check_log(memo));
+    TRY(follow_lock(memo));
     locks_->note_use(path().text(), copy());
     return first_status();
   }
@@ -247,8 +268,33 @@ class HostFile final : public NamedFile {
   [[nodiscard]] bool may_be_locked() const { return locks_ != nullptr && locks_->holds_any(); }
   [[nodiscard]] HostLocks::Copy copy() const { return copy_of(first_status(), pinned_); }
 
-  Result<std::string> read_at(Memo&, std::uint64_t offset, std::size_t size) override {
+  /// Takes the host's file as it is now. False if that is another, or not `wanted`.
+  Result<bool> copy_again(Memo& memo, const std::optional<HostLocks::Copy>& wanted = {}) {
+    const outside::Answer& now = *TRY(ask(memo, host::query_open, ""));
+    Result<Status> status = parse_host_status(now.outcome);
+    if (!now.pinned || !status || !is(*status) ||
+        (wanted && wanted->content() != copy_of(*status, now.pinned).content())) {
+      return false;
+    }
+    pinned_ = now.pinned;
+    status->size = services().outside.host.pinned(*pinned_).size;
+    set_first_status(*status);
+    is_vouched_for_ = false;
+    return true;
+  }
+
+  /// SQLite takes no lock for a connection while another of its process has one. It never moves
+  /// the cursor, and whoever does is reading on through one version.
+  Result<> follow_lock(Memo& memo) {
+    if (!pinned_ || cursor() != 0 || services().has(quirk::stale_host_databases)) return {};
+    if (const auto locked = locks_->later_locked_copy(path().text(), copy()))
+      TRY(copy_again(memo, locked));
+    return {};
+  }
+
+  Result<std::string> read_at(Memo& memo, std::uint64_t offset, std::size_t size) override {
     if (may_be_locked()) {
+      TRY(follow_lock(memo));
       TRY(locks_->allow_using(path().text(), copy()));
       locks_->note_read(path().text(), first_status());
     }
@@ -298,10 +344,17 @@ class HostFile final : public NamedFile {
     const outside::Answer* way = nullptr;
     if (!is_sqlites(range))
       way = TRY(ask_host(services(), memo, host::query_stat, text, is_folder(), 1, "", {}));
-    TRY(locks_->take(memo, owner, range, text, copy(),
-                     make_query(services(), host::query_lock, text, is_folder(), compares ? 1 : 0,
-                                bytes, {text.size(), identity_}),
-                     [&](const calls::Outcome& now) { return vouch(now, waits); }));
+    // Only a lock that has been held all the while keeps a new copy from being half written.
+    const std::uint64_t resumes = services().outside.time.resumes().count;
+    const bool may_copy = is_sqlites(range) && pinned_ &&
+                          !services().has(quirk::stale_host_databases) &&
+                          !locks_->is_beside_database(text, "") &&
+                          memo.first(Key("locking began in"), resumes) == resumes;
+    TRY(locks_->take(
+        memo, owner, range, text, [this] { return copy(); },
+        make_query(services(), host::query_lock, text, is_folder(), compares ? 1 : 0, bytes,
+                   {text.size(), identity_}),
+        [&](const calls::Outcome& now) { return vouch(memo, now, waits, may_copy); }));
     if (way != nullptr) locks_->pass(way->outcome, status_size);
     locks_->note_read(text, first_status());
     return {};
@@ -309,7 +362,7 @@ class HostFile final : public NamedFile {
 
   /// A lock is granted only if the copy is what the host's file holds. False if that file has been
   /// removed or replaced, so that there is nothing to hold.
-  Result<bool> vouch(const calls::Outcome& now, bool waits) {
+  Result<bool> vouch(Memo& memo, const calls::Outcome& now, bool waits, bool may_copy) {
     if (std::ranges::count(std::array{ENOENT, ENOTDIR, ELOOP, EXDEV}, now.error()) > 0)
       return false;
     if (now.error() != 0 || now.numbers_size() < 5) return fail(ENOLCK);
@@ -319,11 +372,15 @@ class HostFile final : public NamedFile {
       return false;
     }
     // Those who wait for a lock file often empty it again.
-    if (!is_folder() && then.size > 0 && Duration(now.numbers(3)) != then.modified)
-      return fail(ENOLCK);
+    const Duration modified(now.numbers(3));
+    const bool is_written = !is_folder() && then.size > 0 && modified != then.modified;
+    if (is_written && !may_copy) return fail(ENOLCK);
     if (now.numbers(0) != 0) return fail(waits ? ENOLCK : EAGAIN);
-    if (now.strings_size() > 1 && FileId::parse(now.strings(1)) != pinned_) return fail(ENOLCK);
-    is_vouched_for_ = true;
+    if (is_written || (now.strings_size() > 1 && FileId::parse(now.strings(1)) != pinned_)) {
+      if (!may_copy || !TRY(copy_again(memo))) return fail(ENOLCK);
+    }
+    is_vouched_for_ = services().has(quirk::stale_host_databases) ||
+                      Duration(now.numbers(4)) - modified > settling_time;
     return true;
   }
 

@@ -35,7 +35,7 @@ class NamedFile : public File {
 
   [[nodiscard]] const TrackedPath& path() const { return path_; }
   [[nodiscard]] bool is_folder() const;
-  /// As it was when the file was opened.
+  /// As it was when the file was opened, or last copied.
   [[nodiscard]] const Status& first_status() const { return status_; }
   /// It is the program, or in a bundle, and so nobody can change it.
   [[nodiscard]] bool is_uploaded() const;
@@ -115,6 +115,7 @@ class NamedFile : public File {
   void set_path(std::string text, bool removed) {
     path_ = TrackedPath(services_.paths, std::move(text), removed);
   }
+  void set_first_status(const Status& status) { status_ = status; }
   void set_cursor(std::uint64_t cursor) { cursor_ = cursor; }
   /// For one that holds its content itself.
   void note_text(std::size_t bytes);

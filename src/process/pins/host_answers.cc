@@ -6,6 +6,7 @@
 #include <array>
 
 #include "calls/protocol.h"
+#include "process/pins/loaded_files.h"
 #include "process/pins/pins.h"
 
 namespace perdure::process {
@@ -14,6 +15,7 @@ namespace {
 using Grounds = host::ChangeWatch::Grounds;
 
 constexpr std::size_t remembered_bytes_max = 16 << 20;
+constexpr std::uint64_t hashed_source_bytes_max = 1 << 20;
 
 /// Data changes too often, and is read too seldom, to repay a watch.
 bool is_about_software(const calls::Operation& query) {
@@ -44,6 +46,25 @@ HostAnswers::Answer with_pin(host::Reply reply, Pins& pins, std::uint64_t bytes_
   struct stat status{};
   if (::fstat(reply.to_pin.get(), &status) != 0) return {failure(Error{errno})};
   return {{}, status.st_size};
+}
+
+/// Another machine's copy of a module has another time, so only its bytes can show it unchanged.
+host::Reply with_source_id(host::Reply reply, const calls::Operation& query,
+                           const host::Viewer& viewer) {
+  if (query.code() != host::query_stat || query.strings().empty() ||
+      !stands_for_a_cache(query.strings(0))) {
+    return reply;
+  }
+  const std::optional<LoadedFile> file = describe_file(reply.outcome);
+  if (!file || file->size() > hashed_source_bytes_max) return reply;
+  calls::Operation open = query;
+  open.set_code(host::query_open);
+  const host::Reply opened = host::answer(open, viewer);
+  const std::optional<LoadedFile> same = describe_file(opened.outcome);
+  if (!same || same->version() != file->version()) return reply;
+  if (const Result<FileId> id = identify(opened.to_pin.get(), hashed_source_bytes_max))
+    reply.outcome.add_strings(std::string(id->bytes()));
+  return reply;
 }
 
 struct Look {
@@ -86,11 +107,14 @@ void HostAnswers::look(const calls::Operation& query, const host::Viewer& viewer
   const auto watch = is_software ? watch_ : nullptr;
   const bool lists_hidden = watch && !knows_hidden();
   const auto look = [=, &pins = pins_]() -> Look {
-    if (!watch) return {with_pin(host::answer(query, viewer), pins, bytes_max)};
+    const auto complete = [&](host::Reply reply) {
+      return with_pin(with_source_id(std::move(reply), query, viewer), pins, bytes_max);
+    };
+    if (!watch) return {complete(host::answer(query, viewer))};
     host::ChangeWatch::WatchedReply reply = watch->answer(query, viewer);
     const bool has_file = static_cast<bool>(reply.to_pin);
     Look found{.grounds = std::move(reply.grounds)};
-    found.answer = with_pin(std::move(static_cast<host::Reply&>(reply)), pins, bytes_max);
+    found.answer = complete(std::move(static_cast<host::Reply&>(reply)));
     if (has_file && !found.answer.pin) found.grounds.reset();
     if (lists_hidden) found.hidden = watch->watch_hidden(viewer.hidden);
     return found;

@@ -27,13 +27,12 @@ bool describes_the_machine(std::string_view path) {
   return path.starts_with("/run/") || std::ranges::count(files, path) > 0;
 }
 
-/// Python only asks for a module's status, and then loads its cached bytecode.
-bool stands_for_a_cache(std::string_view path) { return path.ends_with(".py"); }
-
 /// Each machine may have compiled its own.
 bool is_such_a_cache(std::string_view path) { return path.contains("/__pycache__/"); }
 
 }  // namespace
+
+bool stands_for_a_cache(std::string_view path) { return path.ends_with(".py"); }
 
 bool is_code(std::string_view path) {
   constexpr auto endings =
@@ -101,7 +100,9 @@ void LoadedFiles::on_answer(const calls::Operation& query, const Entry::Answered
   const bool is_new = !files_.contains(path);
   // A later look at a module's status, as for a traceback, does not load it again.
   if (is_new ? files_.size() == loaded_files_max : !pinned) return;
-  if (pinned) file->set_content(content_hash(*pinned));
+  const std::optional<FileId> id =
+      pinned || outcome.strings_size() < 2 ? pinned : FileId::parse(outcome.strings(1));
+  if (id) file->set_content(content_hash(*id));
   files_[path] = std::move(*file);
 }
 

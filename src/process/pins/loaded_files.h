@@ -60,6 +60,9 @@ class LoadedFiles {
 /// Of the regular file whose STAT is in `outcome`, with its time as the evidence. Nothing for an
 /// error or for anything else.
 [[nodiscard]] std::optional<LoadedFile> describe_file(const calls::Outcome& outcome);
+/// Python only asks for a module's status, and then loads its cached bytecode. So the node's answer
+/// to a `query_stat` of such a file may have its FileId as a second string.
+[[nodiscard]] bool stands_for_a_cache(std::string_view path);
 /// By its ending.
 [[nodiscard]] bool is_code(std::string_view path);
 /// Of the target of a link at which a storage server has stopped. It is that path's content.
