@@ -13,3 +13,4 @@
 **Cost.** One read of that file at each round of chores, while a lease has lapsed.
 
 **Failed attempts.** None was built. A program that only tries, as SQLite does, leaves no trace. Letting go at every lapse would let it in, but make every long pause a gap. `lapsed-lock-keeps-a-polling-host-out` shows what is left.
+Both remaining options would break the promise that a holder with no rival loses nothing. A gap kills a holder if any file that it has read has changed. To revoke the lease when anybody opens the file would let a backup kill it.

@@ -9,13 +9,13 @@ All were found by reading the known limits. Each script is in `tests/known_issue
 | `kill-leaves-part-of-a-journal-write` | Refuse such a write, or return a short count | The first fails programs that work today. The second loses bytes for those that ignore the count |
 | | Hide a write from readers until its last piece, and cut it off at a kill | This would work. It changes the log's format and what a stream's end means |
 | `busy-file-cannot-be-mapped` | Go by the bytes alone | That is [how versions were mixed](copied-mapping-mixes-versions.md). An error is better |
-| `hosts-commit-fails-a-reader` | Copy the file again at each lock | A process's connections share one lock, so the others would read their old copies under it. A mount has no such limit |
-| `lost-disk-holds-up-a-listing` | Show the bare mount point | A program would take it for an empty disk. The server's log names the way out |
+| `hosts-commit-fails-a-reader` | Copy the file again at each lock | A process's connections share one lock, so the others would read their old copies under it. [That was solved later](hosts-commit-failed-a-reader.md) |
+| `lost-disk-holds-up-a-listing` | Show the bare mount point | A program would take it for an empty disk. [The listing now has only its name](missing-disk-broke-a-listing.md) |
 | `missing-page-holds-up-all-threads` | Block only that system call | Every access to a program's memory would have to be able to wait. A thread that touches the page itself was seen to hold up no other |
 
 Three more are left as they are:
 
-- A named pipe is refused in a folder of the host's that others may enter, since they would not see it.
+- A named pipe is refused in a folder of the host's that others may enter, since they would not see it. The process's report now says so.
 - A batch that hangs in a system call is only logged. Ending the server would not free its disk.
 - Late write errors remain only for processes that began under 0.1.0 or 0.2.0, whose logs must replay.
 
