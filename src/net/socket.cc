@@ -142,6 +142,10 @@ void mark_as_bulk(const Fd& socket) {
   set_option(socket, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_DSCP_AF11);
 }
 
+void limit_unsent(const Fd& socket, std::size_t bytes) {
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
+}
+
 Result<> connect_result(int socket) {
   int error = 0;
   socklen_t size = sizeof error;

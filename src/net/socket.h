@@ -54,6 +54,9 @@ class PacketWatch {
 /// Its packets get the class AF11, for high-throughput data, which Linux puts in its lowest band.
 void mark_as_bulk(const Fd& socket);
 
+/// The kernel then takes no more while about that many bytes wait for their first sending.
+void limit_unsent(const Fd& socket, std::size_t bytes);
+
 /// Once a connecting socket is writable: whether it has connected.
 Result<> connect_result(int socket);
 

@@ -1,12 +1,17 @@
 #include "net/socket.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <array>
+
+#include "net/connection.h"
 
 namespace perdure::net {
 namespace {
@@ -103,6 +108,32 @@ TEST_F(DialledSocket, IsFoundSilentAfterThreeReviewsInARowWithNoPacket) {
   for (int review = 0; review < 3; ++review) EXPECT_FALSE(watch.finds_silence(caller.get()));
 
   EXPECT_TRUE(watch.finds_silence(caller.get()));
+}
+
+TEST_F(DialledSocket, OfAnUrgentLinkHoldsLittleThatWouldLeaveAfterAFreeze) {
+  Loop loop;
+  const TlsContext tls{KeyRing{Key(std::string(Key::secret_bytes, 'a'))}};
+  const auto open = [&](const Fd& socket, Side side) {
+    EXPECT_EQ(::fcntl(socket.get(), F_SETFL, O_NONBLOCK), 0);
+    auto connection = std::make_shared<Connection>(loop, "peer");
+    connection->set_events({.on_message = [&](std::string_view) { loop.stop(); },
+                            .on_close = [&](const Error&) { loop.stop(); }});
+    connection->open(tls, Fd(::dup(socket.get())), side);
+    return connection;
+  };
+  const auto sender = open(caller, Side::client);
+  const auto receiver = open(callee, Side::server);
+  sender->mark_as_urgent();
+  sender->send("hello");
+  loop.run();
+
+  const std::string message(4 << 20, 'a');
+  sender->send_now(message);
+
+  int unsent = 0;
+  ASSERT_EQ(::ioctl(caller.get(), SIOCOUTQNSD, &unsent), 0);
+  EXPECT_LT(unsent, 512 << 10);
+  EXPECT_GT(sender->backlog_bytes(), 0);
 }
 
 TEST_F(DialledSocket, OtherwiseEndsInOrder) {
