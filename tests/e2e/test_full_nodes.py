@@ -127,7 +127,8 @@ def test_a_held_process_goes_on_once_its_old_output_is_dropped(empty_site, optio
         site.run("run", "--detach", "--name", "hog", *options, "--",
                  "head", "-c", "100M", "/dev/urandom")
         eventually(lambda: "waits for disk space" in site.run("ps", "--stuck", check=False).stdout)
-        assert "too little space" in site.run("events").stdout
+        # The event comes with the node's next tick.
+        eventually(lambda: "too little space" in site.run("events").stdout, "the event")
         site.run("retain", "hog", "--keep-output", "1MiB")
         site.run("wait", "hog")
 
