@@ -141,9 +141,16 @@ bool needs_watch(const Plan& plan, const Member& member) {
          !has_ended(member);
 }
 
+bool is_timed(const Plan& plan, const Member& member) {
+  if (!plan.is_proven()) return needs_watch(plan, member);
+  return member.keeps_earlier_limits && member.release == plan.target() &&
+         member.upgrade != Upgrade::watched && !has_ended(member);
+}
+
 bool has_passed(const Plan& plan, const Member& member) {
-  return member.release == plan.target() &&
-         (plan.is_proven() || (needs_watch(plan, member) && !member.is_young));
+  if (member.state != State::exited) return is_timed(plan, member) && !member.is_young;
+  return plan.is_proven() && member.release == plan.target() && member.has_succeeded &&
+         !was_stopped(member);
 }
 
 bool is_dead(const Member& member) {
@@ -166,7 +173,7 @@ Step next_step(const Plan& plan, std::uint32_t index, const Member& member) {
     return stands ? await_point(member) : Step::withdraw;
   }
   if (!is_due || has_been_tried(plan, wanted, member))
-    return needs_watch(plan, member) && member.is_young ? Step::wait : Step::none;
+    return is_timed(plan, member) && member.is_young ? Step::wait : Step::none;
   if (member.upgrade == Upgrade::watched)
     return member.state == State::paused ? Step::wait : Step::supersede;
   return member.lacks_room ? Step::wait : Step::ask_to_upgrade;

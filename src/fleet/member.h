@@ -32,8 +32,10 @@ struct Member {
   std::uint64_t rollout = 0;
   /// Its program has taken no step that counts, so it holds no job.
   bool has_yet_to_begin = false;
-  /// It has yet to run for the plan's watch. It matters only if it `needs_watch`.
+  /// It has yet to run for the plan's watch. It matters only if it `is_timed`.
   bool is_young = false;
+  /// It still keeps what the limits of its earlier programs would.
+  bool keeps_earlier_limits = false;
   /// It is watched, and has taken one but changed nothing. To supersede it would waste that work.
   bool holds_job_on_trial = false;
   /// Its node cannot listen on its published port.
@@ -88,7 +90,10 @@ enum class Step : std::uint8_t {
 /// This rollout has started it with no upgrade to watch it, so it gets as long in which to fail.
 [[nodiscard]] bool needs_watch(const Plan& plan, const Member& member);
 
-/// Its program has passed this rollout's watch, or the release is proven.
+/// It `needs_watch`, or its lower limits do. A fleet of 0 proves a release that none has run.
+[[nodiscard]] bool is_timed(const Plan& plan, const Member& member);
+
+/// Its program has run for the plan's watch, or is of a proven release and has finished.
 [[nodiscard]] bool has_passed(const Plan& plan, const Member& member);
 
 /// Of one below the count: it has not succeeded, and nothing is going to start it again.

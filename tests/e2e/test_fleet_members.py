@@ -243,6 +243,27 @@ def test_lower_limits_apply_only_once_a_program_has_passed_its_watch(lone, canar
     eventually(lambda: journal_bytes(lone) <= 4096, "the limit to apply")
 
 
+def test_a_scale_to_zero_does_not_pass_for_the_watch_of_lower_limits(lone):
+    small = 'keep_journals = "1KiB"'
+    start(lone, 1, "journals")
+    enqueue(lone, range(20))
+    await_no_jobs(lone)
+    lone.run("apply", write(lone, "v2", 1, "journals", more=small, watch=3600))
+    await_releases(lone, ["v2"])
+    enqueue(lone, range(20, 21))
+    await_no_jobs(lone)
+
+    lone.run("fleet", "scale", "w", 0, "--wait")
+    await_status(lone, state="converged")
+    lone.run("fleet", "scale", "w", 1, "--wait")
+    enqueue(lone, range(21, 22))
+    await_no_jobs(lone)
+    assert journal_bytes(lone) == 22 * 4096
+
+    lone.run("apply", write(lone, "v2", 1, "journals", more=small, watch=1), "--wait")
+    eventually(lambda: journal_bytes(lone) <= 4096, "the limit to apply")
+
+
 def test_a_revision_that_states_a_commands_limit_does_not_end_it(lone):
     def limit() -> int | None:
         return lone.json("retain", "w-0")["processes"][0]["keep_journal_bytes"]

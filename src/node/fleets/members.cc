@@ -205,6 +205,7 @@ Member Members::look_at(std::uint32_t index) const {
       .has_yet_to_begin = process->life() == nullptr && history.checkpoint().count() == 0 &&
                           history.batches().empty(),
       .is_young = watched == watches_.end() || watched->second.passed != history.id(),
+      .keeps_earlier_limits = history.has_earlier_retention(),
       .holds_job_on_trial = phase == UpgradePhase::on_trial && may_hold_job(*process),
       .is_unreachable = process->published() != nullptr && !process->published()->listener(),
       .has_succeeded = ending_of(history) == Ending::finished && !must_run,
@@ -253,7 +254,7 @@ void Members::follow_wait(std::uint32_t index, const Member& member) {
 }
 
 void Members::follow_watch(std::uint32_t index, const Member& member) {
-  if (!fleet::needs_watch(plan(), member) || !member.is_young) return;
+  if (!fleet::is_timed(plan(), member) || !member.is_young) return;
   const Process& process = *find(index);
   Watched& watched = watches_[index];
   if (watched.watch.has_passed(process, Duration(plan().watch_ns())))
@@ -281,10 +282,8 @@ void Members::review_open() {
     // One that has been stocked, and has had no plan yet.
     if (!slice_.has_plan()) return true;
     const Member member = look_at(index);
-    if (member.state != Member::State::absent && fleet::has_passed(plan(), member) &&
-        find(index)->history().drop_earlier_retention()) {
+    if (fleet::has_passed(plan(), member) && find(index)->history().drop_earlier_retention())
       find(index)->wake();
-    }
     const Step step = fleet::next_step(plan(), index, member);
     if (step == Step::wait) {
       follow_wait(index, member);

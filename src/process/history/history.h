@@ -67,6 +67,7 @@ class History {
   /// Those of its limits that `retain` has set.
   [[nodiscard]] outside::Retention commanded_retention() const;
   [[nodiscard]] bool has_retention() const { return base_.has_retention(); }
+  [[nodiscard]] bool has_earlier_retention() const { return base_.has_earlier_retention(); }
   [[nodiscard]] std::uint64_t memory_bytes_max() const {
     return base_.has_memory_bytes_max() ? base_.memory_bytes_max() : spec().memory_bytes_max();
   }
