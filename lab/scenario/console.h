@@ -52,7 +52,7 @@ class Console {
   Result<> await_servers(Duration limit) const;
   /// For each server that is on one of these machines now: the folder that it serves from.
   [[nodiscard]] Result<std::map<std::string, Path>> serving_folders(
-      const std::set<std::string>& machines) const;
+      const std::set<std::string>& machines, std::set<std::string> servers) const;
   /// For any thread. Fails if the site does not answer in time.
   [[nodiscard]] Result<CheckpointSample> sample_checkpoints(int processes, Duration limit) const;
   /// Likewise. It leaves out a replicated server whose shard is not known.

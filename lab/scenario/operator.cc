@@ -43,7 +43,7 @@ std::uint64_t room_taken_by(const Path& folder) {
   for (std::filesystem::recursive_directory_iterator entry(folder, gone), end; entry != end;
        entry.increment(gone)) {
     if (entry->path() == folder / "copies") entry.disable_recursion_pending();
-    struct stat status{};
+    struct stat status {};
     if (::lstat(entry->path().c_str(), &status) == 0) bytes += status.st_blocks * S_BLKSIZE;
   }
   return bytes;
@@ -337,13 +337,13 @@ Result<> Operator::save_replicated(const Victims& machines) {
   if (replicated_.empty()) return {};
   std::set<std::string> names;
   for (const int machine : machines) names.insert(layout_[machine].name);
-  return in_parallel(TRY(console_.serving_folders(names)), [&](const auto& entry) -> Result<> {
-    const auto& [server, folder] = entry;
-    if (!replicated_.contains(server)) return {};
-    const Path copy = next_server_copy(console_.folder(), server);
-    TRY(make_folders(copy));
-    return copy_folder(folder, copy);
-  });
+  return in_parallel(TRY(console_.serving_folders(names, {replicated_.begin(), replicated_.end()})),
+                     [&](const auto& entry) -> Result<> {
+                       const auto& [server, folder] = entry;
+                       const Path copy = next_server_copy(console_.folder(), server);
+                       TRY(make_folders(copy));
+                       return copy_folder(folder, copy);
+                     });
 }
 
 Result<> Operator::gather_leaders(const Parts& parts) {
