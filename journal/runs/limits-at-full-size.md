@@ -9,3 +9,4 @@ Only separate hosts can answer these, since they concern 300 nodes on hosts of u
 3. Does a fleet of 40,000 Python workers, fed through gateways, finish a rollout during which a rack is lost, and pay for each job once? `tools/benchmark/rollout.py` runs that.
 4. What happens to one server with ten times the busiest one's load? Twenty hosts can offer that.
 5. Do 1,000 nodes with a light load restart, and keep every promise?
+6. Hosts of four cores were over 90% busy before any fault. Do the scenarios pass on hosts of five, which still have room once a rack is lost?
