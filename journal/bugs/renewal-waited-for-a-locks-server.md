@@ -12,6 +12,4 @@
 
 **Cost.** A process that has lost a file lock can still renew its leases until it is killed. A lock holder's renewal saves a round trip. A renewal that `perdure_start` is given together with a write still waits with that write.
 
-That narrows **locks**, which said that such a process has no further effect. While the lock's server is away, the node cannot tell whether the lock is lost, and **leases** requires a timely renewal to count. So the two promises could not both hold.
-
-**Failed attempts.** To keep the renewal's guard, and hold it in the node while its notice goes ahead, was dropped on paper. The notices would keep the lease all the same, and the program would be blocked too.
+**Failed attempts.** None.

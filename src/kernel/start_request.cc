@@ -46,8 +46,7 @@ Result<> read_operation(const Syscall& call, const perdure_request& request,
 
 }  // namespace
 
-bool needs_locks(const Syscall& call, const perdure_request& request) {
-  if (request.code == PERDURE_OP_LEASE_RENEW) return call.has(quirk::renewals_behind_bursts);
+bool needs_locks(const perdure_request& request) {
   const bool gives_back =
       request.code == PERDURE_OP_OPEN_QUEUE || request.code == PERDURE_OP_RELEASE ||
       (request.code == PERDURE_OP_ENQUEUE && request.number_count == 1 && request.numbers[0] == 1);
@@ -61,7 +60,7 @@ Result<CallId> start_request(const Syscall& call, const perdure_request& request
   // It keeps its memory from one call to the next.
   thread_local calls::Operation operation;
   TRY(read_operation(call, request, operation));
-  if (needs_locks(call, request)) call.vfs().guard(operation);
+  if (needs_locks(request)) call.vfs().guard(operation);
   Requests& requests = call.system().requests();
   if (requests.full(call.system().emulation())) return fail(EAGAIN);
   if (looks_for_messages(request.code)) prepare_to_take(call.system(), call.thread(), handle->id());

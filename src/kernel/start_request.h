@@ -6,8 +6,8 @@
 namespace perdure::kernel {
 
 /// A lock on a mount may guard anything, so a holder that has lost it starts no write, but for
-/// those that give a message back or renew a lease. A renewal cannot wait for the lock's server.
-[[nodiscard]] bool needs_locks(const Syscall& call, const perdure_request& request);
+/// those that give a message back.
+[[nodiscard]] bool needs_locks(const perdure_request& request);
 
 /// Checks one request of perdure.h, starts it, and adds it to the image's Requests.
 ///

@@ -64,14 +64,13 @@ Reply sys_start(Syscall& call, Address requests_at, std::size_t count, Address c
   if (count > PERDURE_START_COUNT_MAX) return fail(E2BIG);
   const auto requests = TRY(call.read_array<perdure_request>(requests_at, count));
   if (!is_writable(call, calls_at, count * sizeof(std::int64_t))) return fail(EFAULT);
-  const auto is_guarded = [&](const perdure_request& one) { return needs_locks(call, one); };
   // It cannot wait once it has started any.
-  const Result<> confirmed = std::ranges::any_of(requests, is_guarded)
+  const Result<> confirmed = std::ranges::any_of(requests, needs_locks)
                                  ? call.vfs().confirm_locks(call.thread().memo)
                                  : Result<>{};
   if (!confirmed && confirmed.error().code == files::blocked_code) return files::blocked();
   const auto start = [&](const perdure_request& request) -> Result<CallId> {
-    if (is_guarded(request)) TRY(confirmed);
+    if (needs_locks(request)) TRY(confirmed);
     return start_request(call, request);
   };
   std::vector<std::int64_t> calls;
@@ -135,7 +134,7 @@ Result<std::uint64_t> start_once(const Syscall& call, Address request_at, Addres
   std::uint64_t number = TRY(call.read<std::uint64_t>(number_at));
   if (number == 0) {
     const auto request = TRY(call.read<perdure_request>(request_at));
-    if (needs_locks(call, request)) TRY(call.vfs().confirm_locks(memo));
+    if (needs_locks(request)) TRY(call.vfs().confirm_locks(memo));
     number = TRY(start_request(call, request)).value();
     TRY(call.write(number_at, number));
   }
