@@ -40,8 +40,10 @@ for folder in [TMP + "/operator", *(m.folder for m in machines)]:
     os.rename(folder + "/site.new", folder + "/site.toml")
 machines.append(new)
 new.power_on()
-if not until(lambda: any("node-4" in json.dumps(s) for s in shards()), 60, 1):
-    unable("the new node takes no replicas")
+if not until(lambda: "node-4: as process" in perdure("events").stdout, 60, 1):
+    unable("the new node does not start")
+# It takes replicas for balance only if it has CPU time to spare, but in the repair it must.
+until(lambda: any("node-4" in json.dumps(s) for s in shards()), 20, 1)
 machines[3].power_off()
 
 
@@ -65,6 +67,8 @@ while time.time() < end_at:
     time.sleep(0.02)
 held = sum("node-4" in json.dumps(s) for s in shards())
 say(perdure("status").stdout.split("\n\n", 1)[-1], "Problems meanwhile:", told)
+if worst <= 0.85 and not held:
+    unable("the new node takes no replicas")
 verdict(
     worst <= 0.85,
     f"the new disk was up to {worst:.0%} full, and over 85% for {full_s:.0f} s of 60. It is now {used():.0%} full, with {held} replicas",
