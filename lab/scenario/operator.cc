@@ -43,7 +43,7 @@ std::uint64_t room_taken_by(const Path& folder) {
   for (std::filesystem::recursive_directory_iterator entry(folder, gone), end; entry != end;
        entry.increment(gone)) {
     if (entry->path() == folder / "copies") entry.disable_recursion_pending();
-    struct stat status {};
+    struct stat status{};
     if (::lstat(entry->path().c_str(), &status) == 0) bytes += status.st_blocks * S_BLKSIZE;
   }
   return bytes;
