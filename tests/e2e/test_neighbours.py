@@ -52,22 +52,26 @@ def test_a_process_can_be_ended_in_the_middle_of_long_system_calls(lone):
 
 def test_idle_processes_are_left_alone_and_still_counted_expired_and_woken(lone):
     count = 40
-    lone.run("run", "--detach", "--name", "idle", "--count", count, "--checkpoint-every", 1,
-             "--", "sleep", "1000")
-    lone.run("run", "--detach", "--name", "old", "--keep-output-for", "15s", "--checkpoint-every",
-             1, "--", "sh", "-c", "echo stale; exec sleep 1000")
-    lone.wait_for_lines("old", 1)
     node = Path(f"/proc/{lone.parts()['node-0']['pid']}")
 
     def reads():
         return int(re.search(r"syscr: (\d+)", (node / "io").read_text())[1])
 
-    def makes_few_reads():
+    def reads_in_a_while():
         before = reads()
         time.sleep(2.5)
-        return reads() - before < count
+        return reads() - before
 
-    eventually(makes_few_reads, "the node to stop weighing its processes")
+    # What a node reads for itself depends on the host, such as on the depth of its cgroups.
+    when_empty = min(reads_in_a_while(), reads_in_a_while())
+    lone.run("run", "--detach", "--name", "idle", "--count", count, "--checkpoint-every", 1,
+             "--", "sleep", "1000")
+    lone.run("run", "--detach", "--name", "old", "--keep-output-for", "15s", "--checkpoint-every",
+             1, "--", "sh", "-c", "echo stale; exec sleep 1000")
+    lone.wait_for_lines("old", 1)
+
+    eventually(lambda: reads_in_a_while() - when_empty < count // 2,
+               "the node to stop weighing its processes")
     # No command may name it meanwhile, or that would wake it.
     time.sleep(13)
     assert scrape(lone, "node-0")['perdure_processes{state="running"}'] == count + 1
