@@ -225,6 +225,8 @@ One file for each key design decision: the problem, the options with their numbe
 
 ## Runs
 
+- [The three scenarios at full size](runs/limits-at-full-size.md)
+- [Memory under an hour of faults](runs/memory-under-faults.md)
 - [Cutting the restart's tail](runs/the-restarts-tail.md)
 - [What the fixes after 0.4.0 cost](runs/fixes-after-0.4.0.md)
 - [Where the time goes in a restart of 0.4.0](runs/where-the-time-goes-0.4.0.md)

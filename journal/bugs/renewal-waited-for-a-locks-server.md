@@ -6,10 +6,8 @@
 
 **Cause.** A renewal counted as a write elsewhere, so its system call first waited for the storage server to confirm the lock. It was not yet a call, so the node sent no [notice](../notices-of-renewals.md) of it.
 
-**Fix.** A renewal needs no file lock, and carries no guard. It changes nothing that a lock could protect, and each write under the lease is still checked. Logs of earlier releases replay under a quirk.
+**Still open.** The script `renewal-behind-a-storage-server-loses-the-lease` is expected to fail. Its other trigger, buffered writes with no lock, is fixed.
 
-**Test.** `Renewals.DoNotWaitForALocksServerAsOtherWritesDo`, and the script `renewal-behind-a-storage-server-loses-the-lease`.
+**Failed attempts.** In cf2bea4c a renewal needed no file lock, and the script passed. But a process that had lost a file lock could then renew its leases until it was killed, and **locks** says that it has no further effect. We took that out again, since no fix may weaken a promise.
 
-**Cost.** A process that has lost a file lock can still renew its leases until it is killed. A lock holder's renewal saves a round trip. A renewal that `perdure_start` is given together with a write still waits with that write.
-
-**Failed attempts.** None.
+While the lock's server is away, the node cannot tell whether the lock is lost. So whatever keeps the lease then breaks **locks** in some run. That goes for a notice that is sent ahead of a guarded renewal too, which was dropped on paper.

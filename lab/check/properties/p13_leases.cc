@@ -161,12 +161,12 @@ std::vector<Span> not_serving(const History& history, const Volume& volume, bool
   return joined;
 }
 
-/// When a life of the process may have been heard by the server, in order. A server that stood
+/// When one of the lives may have been heard by the server, in order. A server that stood
 /// still itself cannot tell that a node was away meanwhile.
-std::vector<Span> times_in_touch(const Faults& faults, const Process& process,
+std::vector<Span> times_in_touch(const Faults& faults, std::span<const Life> lives,
                                  trace::ServerId server) {
   std::vector<Span> spans;
-  for (const Life& life : process.lives) {
+  for (const Life& life : lives) {
     Time from = life.running.from;
     for (const Span fault : faults.isolations(life.traced->machine)) {
       const Span away{fault.from + strike_time, fault.until - strike_time};
@@ -217,7 +217,7 @@ class LeaseBook {
 
   /// A renewal that was made within the term counts for as long as its holder runs, is in touch and
   /// waits for it. So it does while a stall keeps it in the server's queue, if it then takes
-  /// effect. One that a crash undid counts too, but only while the life that made it ran.
+  /// effect. One that a crash undid counts too, but only while the life that made it did.
   [[nodiscard]] Time last_awaited(const Lease& lease, const Effect& now) const {
     const Call& renewed = *lease.renewed->call;
     const Process& holder = history_.processes[renewed.process()];
@@ -236,14 +236,13 @@ class LeaseBook {
     }
     std::ranges::stable_sort(renewals, {}, &Call::not_before);
 
-    const auto in_touch = times_in_touch(history_.faults, holder, renewed.issue->server);
     Time last = lease.renewed->latest;
     for (const Call* call : renewals) {
       const Time made = call->not_before() - history_.run.clock_error;
-      const Time undone =
-          call->issued_in->surviving ? never : holder.lives[call->issued_in->life].running.until;
-      const Time ended = std::min({call->answered(), now.earliest, undone});
-      for (const Span span : in_touch) {
+      const Time ended = std::min(call->answered(), now.earliest);
+      std::span<const Life> lives = holder.lives;
+      if (!call->issued_in->surviving) lives = lives.subspan(call->issued_in->life, 1);
+      for (const Span span : times_in_touch(history_.faults, lives, renewed.issue->server)) {
         const Time from = std::max(made, span.from);
         const Time until = std::min(ended, span.until);
         if (from > until || outlasts_term(last, from)) continue;
