@@ -43,13 +43,14 @@ That is three times as long as in [the earlier runs](the-restarts-tail.md), whos
 - **A site that lacks the cores for its load does not recover from a rack's loss.** With four cores, the survivors fell behind, called for spares 7,008 times, and filled their disks of 8 GiB, which P5 reported as `ENOSPC`.
   Lagging replicas no longer make a repair urgent. Seed 90131 then had 2,048 such calls, but it collapsed too: none of its processes finished, and we stopped its checker after eight minutes.
 - **With five cores the site outlived the loss,** and every process finished. Every handle had answered on 90% of the machines that took over within 15 s, and on the last after 83 s.
-  P10's reports were on four machines, and 3,577 of them on one. The worst host had 65% of its time stolen before the fault.
+  P10's reports were on four machines, and 3,577 of them on one. Two of its shards had lost a member, and each had a slow member and a slow spare too. The three others were up to date, but a commit needs four of the six, so it ran about 2,700 entries behind. Their lost member was replaced only after 75 and 90 s.
 
 The check of seed 90130 was inconclusive at first, because the lab had copied seven servers' folders while they were empty. Its verdict is of the same records without those. The lab now asks again for such servers.
 
 ### Still open
 
 - The site has no way to turn load away when it is over its capacity as a whole. It should stop rebuilding replicas before their logs fill a disk.
+- A shard that is held up by slow members is not repaired ahead of the others.
 - A machine that is slow to take over after a rack's loss kept its shards for over a minute.
 - A few timely holders lose their leases in every run.
 
