@@ -18,6 +18,22 @@ The checker passed all six runs, and no call timed out falsely.
 
 No cost shows. No fix aimed at speed, so the small differences are not claimed as gains.
 
+## With the later fixes
+
+`2e5c310a` took turns with 0.4.0 in the same way. It also has [the work on the restart's tail](the-restarts-tail.md), and the fixes for slow links, full memory and slow disks. The checker passed all six runs.
+
+| Seeds 90200; 90201; 90202 | 0.4.0 | `2e5c310a` |
+|---|--:|--:|
+| Back, s | 1.84; 1.82; 1.91 | 2.23; 2.25; 2.20 |
+| Time to resume, s | 2.02; 2.01; 2.01 | 2.23; 2.25; 2.20 |
+| p50, ms | 8.9; 5.5; 5.1 | 4.7; 4.6; 4.7 |
+| p99, ms | 28; 16; 14 | 14; 13; 14 |
+| CPU for a call, µs | 1,149; 1,143; 1,150 | 1,439; 1,423; 1,442 |
+| A node writes, MB/s | 32.0; 32.3; 32.5 | 32.6; 32.5; 32.6 |
+| A node sends, MB/s | 16.8; 16.5; 16.6 | 16.6; 16.6; 16.6 |
+
+**A call costs 25% more CPU, and the site is back 21% later.** Nodes use 27% more, and servers 18%. Up to 15 points of the CPU had come with the work on the tail. Neither rise has been traced.
+
 ## Three scenarios with false timeouts forbidden
 
 These ran once each at `small`, on the same machine and commit, with `forbids_false_timeouts`. The check of P13 was then [looser than it is now](../notices-of-renewals.md).

@@ -24,26 +24,30 @@ Only separate hosts can answer these, since they concern 300 nodes on hosts of u
 | `site-restart` | `84b9b696` | 90130 | 4 | 10; 9 | 115; 1,493 | P3 14, at most 11.2 s | 2 |
 | `rack-gone` | `84b9b696` | 90131 | 4 | | | No verdict | |
 | `rack-gone` | `a8530479` | 90141 | 5 | 10; 21 | 74; 1,027 | P3 70, P10 4,083 | 47 |
+| `storm` | `a8530479` | 90142 | 5 | 8; 22 | 65; 483 | P12 121 | 1 |
 
-P3 is about the age of checkpoints, P9 about false timeouts, P10 about the time that a call takes, and P13 about leases. Only the first two of the runs with a verdict had false timeouts.
+P3 is about the age of checkpoints, P9 and P10 about the time that the site and a call take, P12 about timeouts, and P13 about leases.
 
 | After the last power cut, s | Every handle has answered on 90% of the machines | On all | Back |
 |---|--:|--:|--:|
 | Seed 90105 | 12.7 | 37.8 | 96 |
 | Seed 90104 | 13.9 | 19.3 | 85 |
 | Seed 90130 | 13.8 | 20.5 | 89 |
+| Seed 90142, with five cores | 12.7 | 20.6 | 71 |
 
-That is three times as long as in [the earlier runs](the-restarts-tail.md), whose median host was over 20% idle. We did not run the earlier commit on these hosts, so the hosts' share of the difference is not known.
+`site-restart` took three times as long as in [the earlier runs](the-restarts-tail.md), whose median host was over 20% idle. `storm` starts some servers late, so only the two runs of `site-restart` compare with those. We did not run the earlier commit on these hosts, so the hosts' share of the difference is not known.
 
 ### What the runs showed
 
-- **`storm` swamped the links.** A server host that had been killed came back as one process for each of its servers. It now starts together again after a first kill. The second `storm` had none of the 26,779 false timeouts.
+- **`storm` swamped the links.** A server host that had been killed came back as one process for each of its servers. It now starts together again after a first kill. The second `storm` had no false timeout.
 - **Checkpoints were late on full hosts,** which [wrote their blobs one at a time](../bugs/full-hosts-wrote-blobs-one-at-a-time.md). With that fixed, P3's reports fell from 410 to 14.
 - **The checker was wrong about most of P13.** It [ignored renewals that a crash had undone](../bugs/checker-ignored-undone-renewals.md). The two first runs then still had 535 and 74 reports, and not all of those were traced.
 - **A site that lacks the cores for its load does not recover from a rack's loss.** With four cores, the survivors fell behind, called for spares 7,008 times, and filled their disks of 8 GiB, which P5 reported as `ENOSPC`.
   Lagging replicas no longer make a repair urgent. Seed 90131 then had 2,048 such calls, but it collapsed too: none of its processes finished, and we stopped its checker after eight minutes.
 - **With five cores the site outlived the loss,** and every process finished. Every handle had answered on 90% of the machines that took over within 15 s, and on the last after 83 s.
   P10's reports were on four machines, and 3,577 of them on one. Two of its shards had lost a member, and each had a slow member and a slow spare too. The three others were up to date, but a commit needs four of the six, so it ran about 2,700 entries behind. Their lost member was replaced only after 75 and 90 s.
+- **The `storm` of five cores had 121 false timeouts,** and broke nothing else. All but one were of one late server, whose command was started 4.7 s after the power returned. Its shard's owner did not answer that command, and gave the shard away 3 s later.
+  The server ran 5.6 s after its launch, and calls timed out from 2 s after it. Callers seem to have been told that the server was down until its command reached the shard. The other server ran 1.9 s after its launch.
 
 The check of seed 90130 was inconclusive at first, because the lab had copied seven servers' folders while they were empty. Its verdict is of the same records without those. The lab now asks again for such servers.
 
@@ -52,6 +56,7 @@ The check of seed 90130 was inconclusive at first, because the lab had copied se
 - The site has no way to turn load away when it is over its capacity as a whole. It should stop rebuilding replicas before their logs fill a disk.
 - A shard that is held up by slow members is not repaired ahead of the others.
 - A machine that is slow to take over after a rack's loss kept its shards for over a minute.
+- A late server whose command cannot reach its shard for seconds still counts as down, so calls to it time out.
 - A few timely holders lose their leases in every run.
 
 ## A fleet's rollout
