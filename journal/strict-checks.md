@@ -14,6 +14,9 @@ They ran four times, five to eight at once, at a load average of 44 to 110. Two 
 
 Three more rounds, of 152 scripts by then, all passed. In a later one the shedding also spoiled the set-up of `large-calls-over-a-slow-link-never-end`. It has the same setting now, and so does the one other script that gives up after such a move.
 
+`repair-fills-a-disk` once failed its set-up at a load of 140, since the new node took no replicas for balance. A node without spare CPU time takes none, though the logs do not show that this was why.
+The script now demands the replicas after the repair. Its limit is the same, and it still fails on 0.4.0.
+
 A known issue whose set-up failed had counted as the expected failure. So had an uncaught exception, since Python also exits with 1 then. A script must now exit with 1 and print its verdict.
 
 ## What a failure keeps
